@@ -135,17 +135,27 @@ def test_unsaved_catalogue_restricts_dates_and_adds_nothing(tmp_path, seed):
         store.clock.advance_time(1_000)
 
 
-@pytest.mark.parametrize(
-    "max_file_bytes",
-    [
-        pytest.param(4_096, id="full"),
-        pytest.param(0, id="read-only", marks=pytest.mark.xfail(raises=AssertionError, reason="no write succeeds")),
-    ],
-)
-def test_recall_that_no_commit_has_saved_survives_an_offline_restart(store, max_file_bytes):
+@pytest.mark.parametrize("max_view_age_s", [None, 600.0])
+def test_recall_that_no_write_has_saved_is_forgotten_until_a_view_or_max_view_age_s(tmp_path, max_view_age_s):
+    """A stated limit: the files are those of a store that never got the recall."""
+    catalogue = Catalogue((Offer("apple", 0), Offer("bread", 1, max_view_age_s=max_view_age_s)))
+    store = Store(Coordinator(ManualClock(), catalogue=catalogue), tmp_path)
+    store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
+    with fail_writes():
+        store.skip_time(61)
+    served_ids = [store.client.select_offer(["bread"]).offer_id]
+    store.link.is_down = True
+    store.restart_after_crash()
+    for store.link.is_down, duration_s in [(True, 0), (True, 540), (False, 100)]:
+        store.skip_time(duration_s)
+        served_ids.append(store.client.select_offer(["bread"]).offer_id)
+    assert served_ids == [None, "bread", None if max_view_age_s else "bread", None]
+
+
+def test_recall_that_no_commit_has_saved_survives_an_offline_restart(store):
     version = store.status.view_version
     store.coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))
-    with fail_writes(max_file_bytes):
+    with fail_writes(4_096):
         store.skip_time(61)
     store.link.is_down = True
     for _ in range(2):

@@ -363,9 +363,10 @@ def test_log_is_checkpointed_at_the_same_times_for_all_outcomes(tmp_path):
     assert record_checkpoints(tmp_path / "two", True) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit that overruns the padding shows its duration")
-def test_request_times_do_not_depend_on_outcomes_on_a_disk_that_overruns_the_padding(tmp_path):
-    def measure_request_gap_s(has_late_outcomes):
+def test_step_that_overruns_its_padding_shows_only_the_number_of_paddings(tmp_path):
+    """A stated limit. Each late outcome writes one more row, and no padding covers any number of them."""
+
+    def measure_request_gap_s(late_outcome_count):
         clock = ManualClock()
 
         class SlowDatabase(Database):
@@ -374,12 +375,12 @@ def test_request_times_do_not_depend_on_outcomes_on_a_disk_that_overruns_the_pad
                 super().commit_records(records, is_durable=is_durable)
 
         client_class = type("SlowClient", (StoreClient,), {"database_class": SlowDatabase})
-        store = Store(Coordinator(clock), tmp_path / str(has_late_outcomes), client_class=client_class)
+        store = Store(Coordinator(clock), tmp_path / str(late_outcome_count), client_class=client_class)
         decision_ids = []
-        for _ in range(3):
+        for _ in range(12):
             decision_ids += [store.client.select_offer(is_private=True).decision_id for _ in range(BLOCK_ENTRY_COUNT)]
             store.run_for(2)
-        for decision_id in decision_ids[::BLOCK_ENTRY_COUNT] if has_late_outcomes else []:
+        for decision_id in decision_ids[::BLOCK_ENTRY_COUNT][:late_outcome_count]:
             store.client.record_outcome(decision_id, True)
         for _ in range(2):
             store.client.request_sync()
@@ -387,4 +388,7 @@ def test_request_times_do_not_depend_on_outcomes_on_a_disk_that_overruns_the_pad
             clock.advance_time(store.client.run_step() + 1e-6)
         return store.link.exchanges[-1].time_s - store.link.exchanges[-2].time_s
 
-    assert measure_request_gap_s(True) == pytest.approx(measure_request_gap_s(False), abs=1e-3)
+    gaps_s = np.array([measure_request_gap_s(count) for count in range(13)])
+    padding_counts = gaps_s / gaps_s[0]
+    assert padding_counts == pytest.approx(padding_counts.round(), abs=1e-3)
+    assert set(padding_counts.round()) == {1, 2, 3}

@@ -22,7 +22,9 @@ from fedbandit.client.agent.terminal_registry import (
     SILENCE_TIMEOUT_S,
     TerminalRegistry,
 )
-from tests.client.harness import ManualClock, Store, create_config
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S
+from tests.client.harness import Coordinator, ManualClock, Store, create_config
 from tests.waiting import wait_until
 
 
@@ -135,19 +137,20 @@ def test_agent_that_restarts_without_unsealed_decisions_awaits_a_silent_terminal
     assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
 
 
-@pytest.mark.parametrize(
-    "silence_s",
-    [
-        MAX_HOLD_S / 2,
-        pytest.param(
-            2 * MAX_HOLD_S,
-            marks=pytest.mark.xfail(raises=AssertionError, reason="a long silence counts as a terminal that is off"),
-        ),
-    ],
-)
-def test_increment_has_the_redemptions_of_a_terminal_that_was_cut_off(coordinator, tmp_path, silence_s):
-    registry = TerminalRegistry(tmp_path, coordinator.clock.get_monotonic_s)
-    store = Store(coordinator, tmp_path / "state", get_report_lag_real_s=registry.get_report_lag_s)
+def list_values(store):
+    return [list(each.unpack_values()) for each in store.link.list_increments()]
+
+
+def open_store(coordinator, directory, **options):
+    registry = TerminalRegistry(directory, coordinator.clock.get_monotonic_s)
+    return Store(coordinator, directory / "state", terminals=registry, **options), registry
+
+
+@pytest.mark.parametrize(("silence_s", "expected"), [(MAX_HOLD_S / 2, [[(4, 4)]]), (2 * MAX_HOLD_S, [])])
+def test_increment_has_the_redemptions_of_a_terminal_that_was_cut_off_or_is_discarded(
+    coordinator, tmp_path, silence_s, expected
+):
+    store, registry = open_store(coordinator, tmp_path)
     with store.client:
         registry.record_contact("terminal")
         decisions = [store.client.select_offer() for _ in range(4)]
@@ -158,7 +161,47 @@ def test_increment_has_the_redemptions_of_a_terminal_that_was_cut_off(coordinato
             store.client.record_outcome(decision.decision_id, True)
         registry.remove_terminal("terminal")
         store.skip_time(2 * CATCH_UP_DURATION_S)
-    assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
+    assert list_values(store) == expected
+    assert (store.status.lifetime_cost > 0) == bool(expected)
+
+
+def serve_before_long_silence(directory):
+    """Return a store with four shared decisions whose window is open, after its terminal's hold has timed out."""
+    coordinator = Coordinator(ManualClock(), catalogue=Catalogue((Offer("apple", outcome_window_s=DAY_S),)))
+    store, registry = open_store(coordinator, directory)
+    registry.record_contact("terminal")
+    decisions = [store.client.select_offer() for _ in range(4)]
+    for _ in range(10):
+        store.skip_time(MAX_HOLD_S / 5)
+    assert registry.get_report_lag_s() == REPORT_LAG_S
+    return store, registry, decisions
+
+
+def test_terminal_that_returns_just_before_the_seal_has_time_for_its_backlog(tmp_path):
+    store, registry, decisions = serve_before_long_silence(tmp_path)
+    store.clock.advance_time(DAY_S)
+    registry.record_contact("terminal")
+    store.run_for(2)
+    for decision in decisions:
+        store.client.record_outcome(decision.decision_id, True)
+    registry.remove_terminal("terminal")
+    store.skip_time(2 * CATCH_UP_DURATION_S)
+    assert list_values(store) == [[(4, 4)]]
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_terminal_that_never_returns_costs_one_increment(tmp_path, has_restart):
+    store, registry, _ = serve_before_long_silence(tmp_path)
+    if has_restart:
+        registry.save_ids()
+        store.client.close()
+        store, _ = open_store(store.coordinator, tmp_path)
+    store.skip_time(DAY_S)
+    store.run_for(30)
+    assert (list_values(store), store.status.unreleased_decision_count) == ([], 0)
+    store.serve_customers(4)
+    store.skip_time(2 * DAY_S)
+    assert list_values(store) == [[(4, 4)]]
 
 
 @pytest.mark.parametrize(("silence_s", "expected_lag_s"), [(1, REPORT_LAG_S), (10, math.inf)])

@@ -5,7 +5,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
 from types import TracebackType
@@ -13,6 +13,7 @@ from typing import Any, Self
 
 import numpy as np
 
+from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.arguments import Checkout, ClosedError, check_checkout, check_offer_count, check_outcome
 from fedbandit.client.background.components import Components, Dependencies
 from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S, Engine
@@ -79,7 +80,7 @@ class StoreClient:
         random_source: random.Random | None = None,
         planner: StorePlanner | None = None,
         start_thread: bool = True,
-        get_report_lag_real_s: Callable[[], float] = lambda: 0.0,
+        terminals: TerminalRegistry | None = None,
     ) -> None:
         """The parameters after `decision_log_path` are for the agent, simulations and tests. No file sets them."""
         random_source = random_source or random.SystemRandom()
@@ -110,7 +111,7 @@ class StoreClient:
             journal=EventJournal(state_directory, lambda: self._database.is_directory_locked()),
             is_threaded=start_thread,
             has_file_workers=has_workers,
-            get_report_lag_real_s=get_report_lag_real_s,
+            terminals=terminals,
         )
         self._database: Database = self.database_class(state_directory)
         copy_detector = self._dependencies.copy_detector

@@ -66,12 +66,7 @@ def command(
     terminals = TerminalRegistry(state_directory)
     with (
         suppress(KeyboardInterrupt),
-        StoreClient(
-            config,
-            state_directory,
-            decision_log_path=decision_log_path,
-            get_report_lag_real_s=terminals.get_report_lag_s,
-        ) as client,
+        StoreClient(config, state_directory, decision_log_path=decision_log_path, terminals=terminals) as client,
         ExitStack() as stack,
     ):
         if not client.get_status().unreleased_decision_count:

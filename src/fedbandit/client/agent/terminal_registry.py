@@ -1,6 +1,7 @@
 """Which terminals may hold reports that the agent lacks. An increment is sealed only once they could deliver them.
+If one is still missing after the longest hold, the increment is discarded.
 
-Invariant: the lag depends only on when terminals refresh their rankings, which they do every second, and never on
+Invariant: both depend only on when terminals refresh their rankings, which they do every second, and never on
 their reports. The coordinator sees the time of a seal.
 """
 
@@ -23,13 +24,14 @@ logger = logging.getLogger(__name__)
 FILE_NAME = "terminals.txt"
 HOLD_FILE_NAME = "seal-hold.txt"
 """The current hold's duration in seconds. It has its own file, because a power loss after any write can empty it."""
+MISSING_FILE_NAME = "missing-terminals.txt"
 SILENCE_TIMEOUT_S = 5.0
 REPORT_LAG_S = 2 * SILENCE_TIMEOUT_S
 """A terminal that is not silent has refreshed within one half of it, and had the other half to deliver."""
 CATCH_UP_DURATION_S = 60.0
 """For the backlog of a terminal that returns."""
 MAX_HOLD_S = 1_800.0
-"""From the start of the latest silence in a hold. After that, silent terminals count as switched off."""
+"""From the start of the latest silence in a hold. After that, silent terminals count as missing."""
 MAX_TOTAL_HOLD_S = 2 * MAX_HOLD_S
 """For overlapping silences and frequent restarts, which could otherwise prevent every seal."""
 MAX_TERMINAL_COUNT = 1_024
@@ -45,7 +47,10 @@ class TerminalRegistry:
         self._saved_lines = {
             FILE_NAME: self._load_lines(FILE_NAME, api.TERMINAL_ID_PATTERN),
             HOLD_FILE_NAME: self._load_lines(HOLD_FILE_NAME, re.compile("[0-9]{1,9}")),
+            MISSING_FILE_NAME: self._load_lines(MISSING_FILE_NAME, api.TERMINAL_ID_PATTERN),
         }
+        self._missing_ids = set(self._saved_lines[MISSING_FILE_NAME])
+        """The terminals whose hold has timed out during the unsealed increment, and which have not returned."""
         self._contact_times_s = dict.fromkeys(self._saved_lines[FILE_NAME], -math.inf)
         saved_hold_s = min(map(float, self._saved_lines[HOLD_FILE_NAME]), default=0.0)
         self._previous_hold_s = min(saved_hold_s, MAX_TOTAL_HOLD_S - REPORT_LAG_S)
@@ -94,14 +99,26 @@ class TerminalRegistry:
                 self._previous_hold_s = 0.0
             return math.inf if is_held else REPORT_LAG_S
 
+    def has_missing_terminals(self) -> bool:
+        return bool(self._missing_ids)
+
+    def forget_missing_terminals(self) -> None:
+        with self._lock:
+            self._missing_ids.clear()
+
     def save_ids(self) -> float:
         """Also save the hold's duration. Return the seconds until the next call."""
         with self._lock:
             self._skip_suspension(now_s := self._get_time_s())
             self._running_s, terminal_ids = now_s, sorted(self._contact_times_s)
-            hold_s = int(self._measure_hold_s(now_s))
+            hold_s, missing_ids = int(self._measure_hold_s(now_s)), sorted(self._missing_ids)
+        hold_lines = [str(hold_s)] if hold_s else []
         try:
-            for name, lines in ((FILE_NAME, terminal_ids), (HOLD_FILE_NAME, [str(hold_s)] if hold_s else [])):
+            for name, lines in (
+                (MISSING_FILE_NAME, missing_ids),
+                (FILE_NAME, terminal_ids),
+                (HOLD_FILE_NAME, hold_lines),
+            ):
                 if lines != self._saved_lines[name]:
                     write_private_file(self._directory / name, "\n".join(lines).encode())
                     self._saved_lines[name] = lines
@@ -129,12 +146,21 @@ class TerminalRegistry:
 
     def _end_silence(self, terminal_id: str, now_s: float) -> None:
         """Remove the terminal's last contact, and wait for its backlog if it was silent."""
-        if now_s - self._contact_times_s.pop(terminal_id, now_s) > SILENCE_TIMEOUT_S:
+        if (
+            now_s - self._contact_times_s.pop(terminal_id, now_s) > SILENCE_TIMEOUT_S
+            or terminal_id in self._missing_ids
+        ):
+            self._missing_ids.discard(terminal_id)
             self._catch_up_end_s = now_s + CATCH_UP_DURATION_S
 
     def _end_hold(self, now_s: float) -> None:
-        contacts = self._contact_times_s.items()
-        self._contact_times_s = {each: time_s for each, time_s in contacts if now_s - time_s <= SILENCE_TIMEOUT_S}
+        for terminal_id, time_s in list(self._contact_times_s.items()):
+            if now_s - time_s > SILENCE_TIMEOUT_S:
+                logger.warning(
+                    "terminal %s is missing; unless it returns, the unsealed increment is discarded", terminal_id
+                )
+                del self._contact_times_s[terminal_id]
+                self._missing_ids.add(terminal_id)
         self._catch_up_end_s, self._hold_start_s, self._previous_hold_s = -math.inf, math.inf, 0.0
 
     def _load_lines(self, file_name: str, pattern: re.Pattern[str]) -> list[str]:

@@ -4,6 +4,7 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.budget.accountant import Accountant
 from fedbandit.client.budget.sealed_increments import IncrementTable
 from fedbandit.client.budget.sealing import load_mask
@@ -54,7 +55,8 @@ class Dependencies:
     """If False, the caller runs the steps at its own pace."""
     has_file_workers: bool
     """If False, the steps access files directly."""
-    get_report_lag_real_s: Callable[[], float]
+    terminals: TerminalRegistry | None
+    """Only an agent has it."""
 
 
 class Components:

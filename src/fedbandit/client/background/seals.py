@@ -12,9 +12,15 @@ from fedbandit.learning.store.planner import Seal
 def advance_plan(store: Components, committer: Committer, now_s: float) -> bool:
     """Return True if an increment was sealed. No request may use it before the next commit."""
     earliest_seal_s, can_save = get_earliest_seal_s(store, committer), store.database is not None
-    lag_s = store.dependencies.get_report_lag_real_s() * store.timeline.clock.scale
+    lag_s, is_incomplete = 0.0, False
+    if (terminals := store.dependencies.terminals) is not None:
+        if not store.decider.unsealed_count:
+            terminals.forget_missing_terminals()
+        is_incomplete = terminals.has_missing_terminals()  # A terminal can return just after the lag is read.
+        lag_s = terminals.get_report_lag_s() * store.timeline.clock.scale
+        is_incomplete |= terminals.has_missing_terminals()
     planned_seal = store.decider.advance_plan(now_s, earliest_seal_s, can_save=can_save, report_lag_s=lag_s)
-    if planned_seal is None or now_s < earliest_seal_s:
+    if planned_seal is None or now_s < earliest_seal_s or is_incomplete:
         return False
     return _seal_increment(store, committer, *planned_seal, now_s)
 
