@@ -141,7 +141,7 @@ def test_close_raises_on_a_hung_disk(open_client, gate, monkeypatch):
     monkeypatch.setattr(state_writer, "DISK_TIMEOUT_S", 0.5)
     monkeypatch.setattr(store_client, "CLOSE_TIMEOUT_S", 1.0)
     gate.opened.clear()
-    with pytest.raises(StorageError, match="has not saved"):
+    with pytest.raises(StorageError, match=r"has not saved.* in _run_call"):
         client.close()
 
 
@@ -194,8 +194,20 @@ def test_step_that_does_not_complete_is_reported_and_close_raises(open_client, g
     monkeypatch.setattr(store_client, "CLOSE_TIMEOUT_S", 0.5)
     gate.block_next_call()
     wait_until(lambda: "has saved nothing" in (client.get_status().storage_error or ""))
-    with pytest.raises(StorageError, match="has not saved"):
+    with pytest.raises(StorageError, match=r"has not saved.* in pass_through"):
         client.close()
+
+
+def test_error_in_the_wait_between_steps_stops_neither_saves_nor_close(open_client, monkeypatch, caplog):
+    """A repeated traceback could fill a pipe that nobody reads, and block the thread."""
+    client = open_client()
+    monkeypatch.setattr(client._wakeup, "wait", wait := Mock(side_effect=AttributeError("no poll")))
+    wait_until(lambda: wait.call_count > 2)
+    progress = client.get_save_progress()
+    wait_until(lambda: client.get_save_progress().has_written(progress))
+    assert "no poll" in client.get_status().last_error
+    client.close()
+    assert [record.message for record in caplog.records] == ["a background step failed"]
 
 
 @pytest.mark.parametrize("has_reader", [False, True], ids=["no reader", "reader exits"])

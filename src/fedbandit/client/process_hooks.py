@@ -4,16 +4,30 @@ import atexit
 import multiprocessing
 import multiprocessing.util
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Callable
 
-from fedbandit.protocol.errors import FedbanditError
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError
+
+_PATCHERS = (("gevent.monkey", "is_module_patched", "threading"), ("eventlet.patcher", "is_monkey_patched", "thread"))
 
 
 class ForkedError(FedbanditError):
     def __init__(self) -> None:
         super().__init__("the client was opened before this process was forked; open a client after the fork")
+
+
+def check_monkey_patches() -> None:
+    """Raise `ConfigurationError` for green threads with blocking calls, and for real threads with green ones."""
+    for module_name, query_name, thread_name in _PATCHERS:
+        if (is_patched := getattr(sys.modules.get(module_name), query_name, None)) is not None:
+            names = (thread_name, "select", "socket", "time")
+            if 0 < len(missing_names := [name for name in names if not is_patched(name)]) < len(names):
+                raise ConfigurationError(
+                    f"{module_name} has patched some of {names}, but not {missing_names}; a client needs all or none"
+                )
 
 
 class ProcessHooks:

@@ -3,8 +3,11 @@
 import logging
 import os
 import random
+import select
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
@@ -23,7 +26,7 @@ from fedbandit.client.decisions.decision_log import DecisionLog
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.http.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.offers import blocklist
-from fedbandit.client.process_hooks import ForkedError, ProcessHooks
+from fedbandit.client.process_hooks import ForkedError, ProcessHooks, check_monkey_patches
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
 from fedbandit.client.storage.copy_detector import CopyDetector
 from fedbandit.client.storage.database import FILE_NAME, Database
@@ -39,7 +42,7 @@ from fedbandit.privacy.noise import NoisePool, Sampler
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.errors import ProtocolError, StorageError
+from fedbandit.protocol.errors import ConfigurationError, ProtocolError, StorageError
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import ViewVersion
 
@@ -83,6 +86,13 @@ class StoreClient:
         terminals: TerminalRegistry | None = None,
     ) -> None:
         """The parameters after `decision_log_path` are for the agent, simulations and tests. No file sets them."""
+        if start_thread:
+            check_monkey_patches()
+            if not hasattr(select, "poll"):
+                raise ConfigurationError(
+                    "StoreClient needs select.poll, which eventlet.monkey_patch() removes; "
+                    "run `fedbandit agent` and use TerminalClient"
+                )
         random_source = random_source or random.SystemRandom()
         generator = np.random.default_rng(random_source.getrandbits(128))
 
@@ -131,8 +141,9 @@ class StoreClient:
         self._wakeup = self.wakeup_class()
         if has_workers and self._engine.store.database is not None:
             self._dependencies.journal.start_thread()
+        self._thread = threading.Thread(target=self._run_thread, name="fedbandit-store", daemon=True)
         if start_thread:
-            threading.Thread(target=self._run_thread, name="fedbandit-store", daemon=True).start()
+            self._thread.start()
             self._process.close_at_exit(self.close)
 
     @classmethod
@@ -286,7 +297,10 @@ class StoreClient:
         self._has_close_returned = True
         self._process.cancel_exit_hook()
         if not self._is_finished:
-            raise StorageError(f"the background thread has not saved and unlocked the state in {CLOSE_TIMEOUT_S:.0f} s")
+            raise StorageError(
+                f"the background thread has not saved and unlocked the state in {CLOSE_TIMEOUT_S:.0f} s; "
+                f"its stack is: {_describe_stack(self._thread)}"
+            )
         if self._close_error is not None:
             raise self._close_error
         if (decision_log := self._dependencies.decision_log) is not None and decision_log.error is not None:
@@ -296,7 +310,7 @@ class StoreClient:
         return self
 
     def __exit__(
-        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+        self, error_type: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         self.close()
 
@@ -335,19 +349,27 @@ class StoreClient:
         self._save_and_unlock()
 
     def _run_steps(self) -> None:
-        clock = self._dependencies.clock
+        clock, logged_error = self._dependencies.clock, None
         while True:
             start_s = clock.get_monotonic_s()
             try:
-                delay_s = self.run_step()
+                self._wakeup.wait(clock.to_real_s(self.run_step()), self._engine.reply_descriptor)
             except ClosedError:
                 return
             except Exception as error:  # The thread must survive, or the store would never persist or sync again.
-                logger.exception("a background step failed")
                 self._engine.store.synchronizer.last_error = f"internal error: {error!r}"
-                end_s = clock.get_monotonic_s()
-                delay_s = find_next_slot_s(start_s, PERSIST_INTERVAL_REAL_S * clock.scale, end_s) - end_s
-            self._wakeup.wait(clock.to_real_s(delay_s), self._engine.reply_descriptor)
+                if repr(error) != logged_error:  # A log handler blocks once its pipe is full.
+                    logger.exception("a background step failed")
+                logged_error, end_s = repr(error), clock.get_monotonic_s()
+                time.sleep(
+                    clock.to_real_s(find_next_slot_s(start_s, PERSIST_INTERVAL_REAL_S * clock.scale, end_s) - end_s)
+                )
+
+
+def _describe_stack(thread: threading.Thread) -> str:
+    frame = sys._current_frames().get(thread.ident or 0)
+    entries = [] if frame is None else traceback.extract_stack(frame)
+    return " < ".join(f"line {each.lineno} in {each.name}" for each in reversed(entries)) or "empty"
 
 
 def load_store_config(config_path: Path) -> tuple[StoreConfig, Path]:

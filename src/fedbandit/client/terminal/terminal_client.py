@@ -33,7 +33,7 @@ from fedbandit.client.arguments import (
 from fedbandit.client.coupons.coupon_codes import DECISION_ID_PATTERN, Coupon
 from fedbandit.client.decisions.offline_decisions import generate_id_stems
 from fedbandit.client.offers.blocklist import Blocklist
-from fedbandit.client.process_hooks import ProcessHooks
+from fedbandit.client.process_hooks import ProcessHooks, check_monkey_patches
 from fedbandit.client.results import Decision, OutcomeResult
 from fedbandit.client.terminal.agent_link import AgentLink
 from fedbandit.client.terminal.background_task import BackgroundTask
@@ -86,6 +86,7 @@ class TerminalClient:
                 the agent runs on this machine, and this process may enter the agent's state directory.
             ca_path: The certificates that an https `url` must match.
         """
+        check_monkey_patches()
         self._endpoint = AgentEndpoint(url, token, ca_path)
         if not timeout_s > 0:
             raise ConfigurationError(f"timeout_s must be positive, not {timeout_s}")
