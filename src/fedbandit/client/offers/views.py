@@ -12,7 +12,7 @@ from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.catalogue_formats import decode_catalogue
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Section as ViewSection
-from fedbandit.protocol.view import ViewVersion, Witness, extract_released_model
+from fedbandit.protocol.view import ViewVersion, Witness
 
 
 class _ViewRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -98,8 +98,6 @@ def load_view(saved: Records) -> DecodedView | None:
     if record is None:
         return None
     catalogue, estimates = (saved.decode_section(each, bytes) for each in (Section.CATALOGUE, Section.MODEL))
-    if estimates is None and (released := saved.decode_section(Section.ESTIMATES, bytes)):
-        estimates = extract_released_model(released)
     if catalogue is None or estimates is None:
         raise ProtocolError("the saved view lacks its catalogue or its model")
     sections = ReceivedCatalogue.decode(catalogue), ReceivedModel.decode(estimates)
