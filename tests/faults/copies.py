@@ -59,7 +59,7 @@ class Copies:
         holders = {
             lineage for lineage in lineages if release.digest in self._list_first_requests(lineage, UploadRequest)
         }
-        return (bool(holders) and holders <= self._discarded_lineages) or self.is_sequence_contested(release.digest)
+        return bool(holders) and holders <= self._discarded_lineages
 
     def has_restore_and_copy(self, store_id: str, time_s: float) -> bool:
         """Return whether both precede `time_s`. Only then may a store be charged for grants of unknown cost."""
@@ -83,7 +83,7 @@ class Copies:
         """Return whether a restore has lost the grant of `digest` to another copy, and `lineage` cannot notice that."""
         if digest in self.list_reservations(lineage):
             return False
-        return any(
+        return self._is_hidden_from_charges(digest, lineage) or any(
             self._misses_lost_grant(ancestor, grant, restore)
             for restore in self._restores.values()
             for grant in self._grants.get(digest, [])[:1]
@@ -101,6 +101,17 @@ class Copies:
             self.is_hidden(digest, other.header.lineage) or self.is_hidden(other.reply.digest, grant.header.lineage)
             for other, *_ in self._grants.values()
             if (other.store_id, other.reply.sequence) == (grant.store_id, grant.reply.sequence) and other is not grant
+        )
+
+    def _is_hidden_from_charges(self, digest: bytes, lineage: str) -> bool:
+        """A `charges.backup` from after the restore continues accounts that have already missed the grant."""
+        root = self._origins.get(list(self._iterate_ancestors(lineage))[-1][0])
+        source, copied_s = root.charges_source if root else ("", 0.0)
+        return any(
+            answer.returned and answer.received_s < copied_s and self.is_hidden(digest, source)
+            for grant in self._grants.get(digest, [])[:1]
+            for answer in self._exchanges.get(source, [])
+            if answer.version and answer.version.epoch > grant.version.epoch
         )
 
     def _list_first_requests(self, lineage: str, request_type: type) -> dict[bytes, Exchange]:

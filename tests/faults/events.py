@@ -140,6 +140,8 @@ class StateCopied(_Event):
     """Whether the store cannot tell the copy from its source."""
     has_only_charges: bool = False
     """Whether the directory starts with `charges.backup`, but without its database."""
+    charges_source: tuple[str, float] = ("", 0.0)
+    """The lineage and the time of that file."""
 
 
 class StateDiscarded(_Event):

@@ -168,7 +168,8 @@ class SimulatedStore:
         if enrolment.store_id in simulation.started_store_ids:
             has_increments = source is not None and (source / "store.sqlite3").exists()
             origin = simulation.copy_sources[source] if has_increments else ("", 0.0)
-            flags = (is_snapshot, source is not None and not has_increments)
+            has_only_charges = source is not None and not has_increments
+            flags = (is_snapshot, has_only_charges, simulation.copy_sources[source] if has_only_charges else ("", 0.0))
             simulation.record_event(events.StateCopied, enrolment.store_id, self._lineage, *origin, *flags)
         simulation.started_store_ids.add(enrolment.store_id)
         self._start_process()

@@ -1,5 +1,6 @@
 """Seeded state-machine tests of the client together with the coordinator. Every history passes every checker."""
 
+import random
 import shutil
 import tempfile
 from pathlib import Path
@@ -34,6 +35,8 @@ deliveries = st.lists(st.one_of(st.just(Delivery.NORMAL), st.sampled_from(Delive
 
 class UnreliableLinkMachine(RuleBasedStateMachine):
     """Link faults, crashes, full disks, clock jumps and changes of budgets."""
+
+    checked_promises = None
 
     def __init__(self):
         super().__init__()
@@ -110,6 +113,8 @@ class UnreliableLinkMachine(RuleBasedStateMachine):
         self.simulation.record_event(events.RunSettled, stuck_store_ids)
         self.simulation.record_event(events.StateRead, self.simulation.back_up_coordinator())
         violations = find_violations(self.simulation.build_history())
+        if self.checked_promises is not None:
+            violations = [violation for violation in violations if violation.promise in self.checked_promises]
         assert not violations, "\n".join(map(str, violations[:5]))
 
 
@@ -293,8 +298,24 @@ def test_reservation_may_be_refused_for_the_account_of_the_earlier_period_that_i
     machine.teardown()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no record shows the grants that followed the snapshot")
-def test_snapshot_without_its_database_reuses_no_sequence_number_after_a_restore():
+@pytest.mark.parametrize("seed", range(12))
+def test_increments_of_an_original_and_of_its_running_snapshots_all_count_after_restores(seed):
+    """Such a snapshot can charge its customers twice (docs/limits.md), so this checks only P1 and P2."""
+    source, machine = random.Random(seed), CopiedStoreAndRestoredCoordinatorMachine()
+    for _ in range(1 + seed % 3):
+        store, backup = machine.get_store(source.choice([0, 3, -1])), machine.simulation.back_up_coordinator()
+        snapshot = store.copy_state()
+        store.run_steps([Delivery.NORMAL] * source.randint(2, 12))
+        machine.simulation.restore_coordinator(backup)
+        machine.start_copy(store.enrolment, snapshot, is_clone=True, is_snapshot=True)
+        machine.stores[-1].run_steps([Delivery.NORMAL] * source.randint(2, 12))
+        if source.random() < 0.3:
+            machine.restore_coordinator(0)
+    machine.checked_promises = {"P1", "P2"}
+    machine.teardown()
+
+
+def test_snapshot_that_then_loses_its_database_misses_only_the_grants_that_no_record_shows():
     machine = CopiedStoreAndRestoredCoordinatorMachine()
     machine.stores[0].run_steps([Delivery.NORMAL] * 4)
     snapshot = machine.stores[0].copy_state()

@@ -189,10 +189,7 @@ class Uploader:
         is_new_epoch, is_restored = version.epoch > self.epoch, version.epoch > max(self.epoch, 1)
         sealed = self._find_newly_granted_increment(ledger)
         if is_new_epoch:
-            has_gap = ledger.merged_count != ledger.merged_sequence
-            highest = self._increments.find_increment(ledger.granted_sequence)
-            has_copy = highest is None or highest.digest != ledger.granted_digest  # It may have reused own numbers.
-            settled_sequence = 0 if has_gap or has_copy else ledger.merged_sequence
+            settled_sequence = self._find_settled_sequence(ledger)
             self.resends = self._read_resends(settled_sequence, version.epoch)
             progress.settled_sequence, self._granted = settled_sequence, None
             progress.explained_cost, progress.lost_cost = progress.explained_cost + progress.lost_cost, 0
@@ -246,6 +243,22 @@ class Uploader:
         """Record that the current epoch includes `sealed`."""
         sealed.state, sealed.refusal, sealed.settled_epoch = IncrementState.ACKNOWLEDGED, None, self.epoch
         self._finish_increment(sealed)
+
+    def _find_settled_sequence(self, ledger: Ledger) -> int:
+        """Return the sequence number up to which a new epoch has this store's increments, and not those of a copy."""
+
+        def is_own_grant(sequence: int, digest: bytes) -> bool:
+            sealed = self._increments.find_increment(sequence)
+            return sealed is not None and sealed.digest == digest
+
+        if ledger.merged_count != ledger.merged_sequence:
+            return 0
+        if is_own_grant(ledger.merged_sequence, ledger.granted_digest):
+            return ledger.merged_sequence
+        if ledger.grant_before_restore is not None and is_own_grant(*ledger.grant_before_restore):
+            # A copy that sees that grant skips ahead, but only after the increment that it has already sealed.
+            return max(0, min(ledger.grant_before_restore[0], ledger.merged_sequence - 1))
+        return 0
 
     def _find_newly_granted_increment(self, ledger: Ledger) -> SealedIncrement | None:
         """Return this copy's increment with the highest grant's sequence, unless a ledger has shown that grant."""

@@ -5,6 +5,7 @@ one with more of that epoch's changes. A field without a recorded write is from 
 leaves an offer listed and active does not write either fact, so it undoes no recall.
 """
 
+import operator
 from collections.abc import Iterable, Iterator
 from typing import TypeVar, assert_never
 
@@ -28,6 +29,7 @@ _STORE_FIELDS = {
     "exclusion": ("is_excluded",),
 }
 """The fields of each group. Each field of an offer is a group too. The names are stored in `Recovery.write_epochs`."""
+_GET_STORE_VALUES = {group: operator.attrgetter(*names) for group, names in _STORE_FIELDS.items()}
 
 _Copies = tuple[Settings, Settings]
 
@@ -117,17 +119,23 @@ def _merge_offers(copies: _Copies) -> Iterator[Offer]:
 def _merge_accounts(copies: _Copies) -> Iterator[Account]:
     accounts = [{account.store_id: account for account in each.accounts} for each in copies]
     for store_id, account in (accounts[0] | accounts[1]).items():
-        if all(store_id in each for each in accounts):
+        if store_id in accounts[0] and store_id in accounts[1]:
             pair = (accounts[0][store_id], accounts[1][store_id])
-            sources = {group: pair[_find_newer_index(copies, store_id, group)] for group in _STORE_FIELDS}
-            fields = {name: getattr(sources[group], name) for group, names in _STORE_FIELDS.items() for name in names}
-            yield replace(_merge_tokens(copies, pair), **fields)
+            account = _merge_tokens(copies, pair)
+            for group, get_values in _GET_STORE_VALUES.items():
+                if get_values(pair[0]) != get_values(pair[1]):
+                    source = pair[_find_newer_index(copies, store_id, group)]
+                    account = replace(account, **{name: getattr(source, name) for name in _STORE_FIELDS[group]})
+            yield account
         else:
             yield account
 
 
 def _merge_tokens(copies: _Copies, accounts: tuple[Account, Account]) -> Account:
     """A rotation does not apply to a store that the older copy has revoked, and overlaps with that copy's token."""
+    first, second = accounts
+    if (first.token_hash, first.previous_token_hash) == (second.token_hash, second.previous_token_hash):
+        return first
     store_id, groups = accounts[0].store_id, ("token", "rotation")
     index = _find_newer_index(copies, store_id, *groups)
     newer, older = accounts[index], accounts[1 - index]

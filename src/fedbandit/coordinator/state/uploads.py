@@ -246,7 +246,7 @@ def _check_resent_increment(state: CoordinatorState, reserve: Reserve, merge: Me
 def _check_reused_sequence(state: CoordinatorState, reserve: Reserve, merge: Merge) -> Account | Refusal | None:
     """Return None unless another increment may have had the resend's sequence number.
 
-    The account includes a grant of the next free number. A masked increment is counted from the aggregator's batches.
+    The account is charged, and has only the resend's grant. The aggregator's batches count a masked increment.
     """
     account, sequence = authenticate_store(state, reserve.store_id, reserve.token_hash), reserve.sequence
     if state.log_format_version < 5 or merge.envelope or not 0 < reserve.granted_epoch < state.version.epoch:
@@ -264,20 +264,18 @@ def _check_reused_sequence(state: CoordinatorState, reserve: Reserve, merge: Mer
         return _build_refusal(state, account, RefusalCode.CONFLICT, message) if is_unknown else None
     if not (account.has_resend_allowance(state.resend_allowance) and reused_sequences.can_add_digest(account)):
         return _build_conflict_refusal(state, account, sequence)
-    free_sequence = account.granted_sequence + 1
-    granted = check_reserve(state, replace(reserve, sequence=free_sequence))
+    granted = check_reserve(state, replace(reserve, sequence=account.granted_sequence + 1))
     if isinstance(granted, Account):
-        granted = check_merge(
-            replace(state, accounts={account.store_id: granted}), replace(merge, sequence=free_sequence)
-        )
+        granted = replace(granted, grants=(replace(granted.grants[-1], sequence=sequence),))
+        granted = check_merge(replace(state, accounts={account.store_id: granted}), merge)
     return granted if isinstance(granted, Account) else _build_conflict_refusal(state, account, sequence)
 
 
 def _merge_reused_sequence(state: CoordinatorState, granted: Account, reserve: Reserve, merge: Merge) -> None:
-    """Charge and merge the increment under the free number that `granted` has, which then stays free."""
+    """The account's grants and counts of sequence numbers stay those of the other increment."""
     account = state.accounts[granted.store_id]
     state.accounts[granted.store_id] = granted
-    apply_merge(state, replace(merge, sequence=granted.granted_sequence))
+    apply_merge(state, merge)
     prefixes = reused_sequences.list_digest_prefixes(account, reserve.sequence)
     kept_names = ("grants", "gaps", "forgotten_sequence", "merged_sequence", "merged_count")
     account = replace(state.accounts[account.store_id], **{name: getattr(account, name) for name in kept_names})
