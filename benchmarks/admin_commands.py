@@ -37,17 +37,17 @@ ONLINE_COMMANDS = (
     "stores write-configs",
     "stores list",
     "stores list --format csv",
-    "stores rotate-token store-1",
-    "stores exclude store-2",
+    "stores rotate-token 0000001",
+    "stores exclude 0000002",
     "offers pause offer-1",
     "offers rank",
     "status",
     "backup create chain.backup",
+    "stores set-budget --max-increments 3000",
+    "stores rotate-tokens",
 )
-OFFLINE_COMMANDS = (
-    "backup restore chain.backup chain/replica-1/replica.toml --changes chain/changes.sqlite",
-    "init other --stores stores.csv --offers offers.csv",
-)
+RESTORE_COMMAND = "backup restore chain.backup chain/replica-1/replica.toml --changes chain/changes.sqlite"
+INIT_COMMAND = "init other --stores stores.csv --offers offers.csv"
 
 
 @contextlib.contextmanager
@@ -81,7 +81,7 @@ def measure_duration_s(operation: Callable[[str], object], argument: str) -> flo
 
 
 def measure_commands(directory: Path, store_count: int, replica_count: int) -> Iterator[tuple[str, str, str | None]]:
-    store_lines = (f"store-{index},segment-{index % SEGMENT_COUNT}\n" for index in range(store_count))
+    store_lines = (f"{index:07},segment-{index % SEGMENT_COUNT}\n" for index in range(store_count - 1))
     (directory / "stores.csv").write_text("store_id,segment\n" + "".join(store_lines))
     offer_lines = (f"offer-{index},Offer number {index},{index + 1}.50\n" for index in range(OFFER_COUNT))
     (directory / "offers.csv").write_text("offer_id,name,value\n" + "".join(offer_lines))
@@ -100,12 +100,15 @@ def measure_commands(directory: Path, store_count: int, replica_count: int) -> I
             with measure_store_waits(deployment.store_configs["probe"]) as waits_s:
                 duration_s = measure_duration_s(operation, argument)
             yield argument, f"{duration_s:.2f}", f"{max(waits_s) * 1000:.0f}"
-    for arguments in OFFLINE_COMMANDS:
-        yield " ".join(arguments.split()[:2]), f"{measure_duration_s(run_command, arguments):.2f}", None
+    yield "backup restore", f"{measure_duration_s(run_command, RESTORE_COMMAND):.2f}", None
+    start_s = time.perf_counter()
+    with LocalCluster(deployment.replica_config_paths):
+        yield "start after the restore", f"{time.perf_counter() - start_s:.2f}", None
+    yield "init", f"{measure_duration_s(run_command, INIT_COMMAND):.2f}", None
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--stores", "store_count", type=click.IntRange(3), default=12_000)
+@click.option("--stores", "store_count", type=click.IntRange(4), default=12_000)
 @click.option("--replicas", "replica_count", type=int, default=3)
 def main(store_count: int, replica_count: int) -> None:
     """Time each operator command, Python's start included."""

@@ -8,11 +8,12 @@ import pytest
 from benchmarks import command_limits
 from fedbandit.coordinator.admin.handlers import MAX_CHANGE_COMMA_COUNT, decode_change_request
 from fedbandit.coordinator.admin.schema import ChangeRequest
+from fedbandit.coordinator.estimates.estimation_job import JobBuilder
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
-from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT
+from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT, Budget
 from fedbandit.coordinator.state.commands import Tick
 from fedbandit.coordinator.state.store_changes import StoreChangeCursor
 from fedbandit.protocol import limits
@@ -115,17 +116,28 @@ def test_resends_cannot_make_an_account_grow_without_a_bound():
     ],
 )
 def test_change_of_one_record_and_a_first_contact_scan_no_stores(change, expected_ids, is_restored):
-    coordinator, cursor = InMemoryCoordinator(), StoreChangeCursor()
+    coordinator, cursor, builder = InMemoryCoordinator(), StoreChangeCursor(), JobBuilder(has_aggregator=False)
     if is_restored:
         coordinator.restore_backup(coordinator.create_backup())
     state = coordinator.state
+    coordinator.apply_change(changes.SetDefaultBudget(Budget(10**9)))  # As `init` does.
     cursor.read_store_ids(state)
+    builder.build_job(state)
     state.accounts, state.contacts = UnscannableDict(state.accounts), UnscannableDict(state.contacts)
     check_new_change(state, change)
     assert isinstance(coordinator.apply_change(change), changes.ChangeSummary)
     coordinator.apply(Tick("replica", 1, state.time_ms, ("a",)))
     store_ids = cursor.read_store_ids(state)
     assert [account.store_id for account in capture_settings(state, store_ids).accounts] == [*expected_ids, "a"]
+    job = builder.build_job(state)
+    state.accounts, state.contacts = dict(dict.items(state.accounts)), dict(dict.items(state.contacts))
+    expected = JobBuilder(has_aggregator=False).build_job(state)
+    assert job.new_store_ids == expected.new_store_ids[3:]
+    assert (job.segments, job.evidence, job.connected_spans_s) == (
+        expected.segments,
+        expected.evidence,
+        expected.connected_spans_s,
+    )
 
 
 def test_report_of_a_copy_logs_only_the_stores_to_which_it_adds_something():

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedbandit.coordinator.admin.schema import BudgetSummary
-from fedbandit.coordinator.estimates.estimation_job import CONNECTED_MS
+from fedbandit.coordinator.estimates.store_table import CONNECTED_MS
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.uploads import HOUR_MS, SPENDING_HOUR_COUNT

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.coordinator.estimates.store_table import StoreTable
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.evidence import EVIDENCE_COLUMNS, view_rows
 from fedbandit.learning.arrays import BoolArray, IndexArray
@@ -48,23 +49,23 @@ class EvidenceSender:
     """Builds the successive updates of one copy, in one epoch."""
 
     def __init__(self) -> None:
-        self._rewrite_count = self._change_count = -1
+        self.stores = StoreTable()
+        self._rewrite_count = -1
         self._sent_bytes = 0
-        self._active_by_store = b""
 
     def build_update(self, state: CoordinatorState) -> EvidenceUpdate:
         active = {name: index for index, name in enumerate(state.list_populated_segments())}
-        if self._change_count != state.change_count:
-            indexes = [NO_SEGMENT if item.is_excluded else active[item.segment] for item in state.accounts.values()]
-            self._change_count, self._active_by_store = state.change_count, np.array(indexes, np.int16).tobytes()
+        self.stores.update_rows(state)
         rewrite_count = state.eviction_count + state.time_correction_count
         offset = self._sent_bytes if self._rewrite_count == rewrite_count else 0
         self._rewrite_count, self._sent_bytes = rewrite_count, len(state.evidence)
         active_by_segment = [active.get(name, NO_SEGMENT) for name in state.segments]
+        active_by_store = np.array(active_by_segment, np.int16)[self.stores.rows["segment_index"]]
+        active_by_store[self.stores.rows["is_excluded"]] = NO_SEGMENT
         return EvidenceUpdate(
             offset,
             bytes(memoryview(state.evidence)[offset:]),
-            self._active_by_store,
+            active_by_store.tobytes(),
             active_by_segment,
             list(state.segments),
         )

@@ -55,35 +55,49 @@ def read_settings_file(config: ReplicaConfig) -> Settings | None:
     return decode_settings(path.read_bytes(), config.replication.cluster_id, str(path)) if path.exists() else None
 
 
-def write_settings_file(config: ReplicaConfig, settings: Settings) -> None:
-    write_atomically(Path(config.settings_path), encode_settings(settings, config.replication.cluster_id))
-
-
-def _append_settings(config: ReplicaConfig, settings: Settings, previous: Settings) -> None:
-    with Path(config.settings_path).open("ab") as file:
-        file.write(encode_update(settings, previous, config.replication.cluster_id))
-        file.flush()
-        os.fsync(file.fileno())
-
-
 class _FileStamp(NamedTuple):
     device: int
     inode: int
     size: int
     modified_ns: int
 
+    @classmethod
+    def from_status(cls, status: os.stat_result) -> "_FileStamp":
+        return cls(status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns)
+
+
+def write_settings_file(config: ReplicaConfig, settings: Settings) -> _FileStamp | None:
+    """Return None if another file has replaced this one already, as after a mount."""
+    path, content = Path(config.settings_path), encode_settings(settings, config.replication.cluster_id)
+    write_atomically(path, content)
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        if file.read() == content:
+            return _FileStamp.from_status(os.fstat(file.fileno()))
+    return None
+
+
+def _append_settings(config: ReplicaConfig, settings: Settings, last: "_LastWrite") -> _FileStamp | None:
+    """Return None, and write nothing, if the file is not that of the last write."""
+    with contextlib.suppress(FileNotFoundError), Path(config.settings_path).open("r+b") as file:
+        if _FileStamp.from_status(os.fstat(file.fileno())) == last.stamp:
+            file.seek(0, os.SEEK_END)
+            file.write(encode_update(settings, last.settings, config.replication.cluster_id))
+            file.flush()
+            os.fsync(file.fileno())
+            return _FileStamp.from_status(os.fstat(file.fileno()))
+    return None
+
 
 def _read_stamp(config: ReplicaConfig) -> _FileStamp | None:
     with contextlib.suppress(FileNotFoundError):
-        status = Path(config.settings_path).stat()
-        return _FileStamp(status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns)
+        return _FileStamp.from_status(Path(config.settings_path).stat())
     return None
 
 
 class _LastWrite(NamedTuple):
     settings: Settings
     """Without stores."""
-    stamp: _FileStamp | None
+    stamp: _FileStamp
     max_size: int
     expiry_s: float
 
@@ -163,6 +177,8 @@ class SettingsMirror:
                     self._record_error(error)
                     await asyncio.sleep(RETRY_DELAY_S)
                     continue
+                if self._last_write is None:
+                    await asyncio.sleep(POLL_INTERVAL_S)
                 self.error, end_s = None, time.monotonic()
                 next_write_s = end_s + min(POLL_INTERVAL_S + (end_s - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S)
             elif state.change_position != state.mirrored_changes.get(self._config.name):
@@ -177,8 +193,8 @@ class SettingsMirror:
 
     async def _update_copy(self) -> None:
         last, self._last_write = self._last_write, None  # After a failed append, the whole copy is written.
-        stamp = await self._call_on_disk(_read_stamp)
-        if last is None or stamp is None or stamp != last.stamp:  # A disk with an unread copy may have been mounted.
+        # A disk with an unread copy may have been mounted since the last write.
+        if last is None or last.stamp != await self._call_on_disk(_read_stamp):
             last = None
             if (copy := await self._read_settings()) and copy.version.epoch != self._machine.state.version.epoch:
                 await self._commit_settings(copy)
@@ -186,17 +202,20 @@ class SettingsMirror:
             self._start_position = None
         state = self._machine.state
         position, store_ids = state.change_position, self._cursor.read_store_ids(state)
-        if last and stamp and store_ids is not None and stamp.size < last.max_size and time.monotonic() < last.expiry_s:
+        if last and store_ids is not None and last.stamp.size < last.max_size and time.monotonic() < last.expiry_s:
             settings = capture_settings(state, store_ids)
-            await self._call_on_disk(_append_settings, settings, last.settings)
-            last = last._replace(settings=settings.omit_stores(), stamp=await self._call_on_disk(_read_stamp))
+            if stamp := await self._call_on_disk(_append_settings, settings, last):
+                self._last_write = last._replace(settings=settings.omit_stores(), stamp=stamp)
         else:
             settings = capture_settings(state)
-            await self._call_on_disk(write_settings_file, settings)
-            stamp = await self._call_on_disk(_read_stamp)
-            max_size = 0 if stamp is None else stamp.size + max(stamp.size, MIN_APPENDED_BYTES)
-            last = _LastWrite(settings.omit_stores(), stamp, max_size, time.monotonic() + LEDGER_INTERVAL_S)
-        self._last_write, self._mirrored_position = last, position
+            if stamp := await self._call_on_disk(write_settings_file, settings):
+                max_size, expiry_s = (
+                    stamp.size + max(stamp.size, MIN_APPENDED_BYTES),
+                    time.monotonic() + LEDGER_INTERVAL_S,
+                )
+                self._last_write = _LastWrite(settings.omit_stores(), stamp, max_size, expiry_s)
+        if self._last_write is not None:
+            self._mirrored_position = position
 
     async def _read_settings(self) -> Settings | None:
         """Return None if the copy is absent or invalid. Raises `OSError`."""
