@@ -7,7 +7,13 @@ from hypothesis import strategies as st
 
 from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.cli.main import main
-from fedbandit.coordinator.admin.formatting import format_offer_value, format_rate, format_share, format_value
+from fedbandit.coordinator.admin.formatting import (
+    format_gain,
+    format_offer_value,
+    format_rate,
+    format_share,
+    format_value,
+)
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import MAX_OFFER_VALUE, MAX_SEGMENT_COUNT, MIN_OFFER_VALUE
 from fedbandit.spreadsheets.readers import unify_segments
@@ -101,6 +107,7 @@ def parse_number(text):
 def test_no_value_is_rounded_away(value, rate):
     assert parse_number(format_offer_value(value)) == value
     assert parse_number(format_value(value * rate)) == pytest.approx(value * rate, rel=0.05, abs=0)
+    assert parse_number(format_gain(-rate)) == pytest.approx(-100 * rate, rel=0.05, abs=0)
     assert parse_number(format_rate(rate)) == pytest.approx(100 * rate, rel=0.05, abs=0)
 
 

@@ -120,9 +120,10 @@ def _format_estimate(item: schema.OfferEstimate) -> list[object]:
 
 def _format_gain(item: schema.GainEstimate) -> list[object]:
     state = "ignored" if item.is_final else "counts"
-    if item.gain is None:
+    if item.gain is None or item.gain_lower is None or item.gain_upper is None:
         return [None, None, state]
-    return [f"{item.gain:+,.0%}", f"{item.gain_lower:+,.0%} to {item.gain_upper:+,.0%}", state]
+    gain, lower, upper = map(formatting.format_gain, (item.gain, item.gain_lower, item.gain_upper))
+    return [gain, f"{lower} to {upper}", state]
 
 
 def _format_span(item: schema.OfferEstimate | schema.GainEstimate, time_zone: tzinfo) -> str | None:

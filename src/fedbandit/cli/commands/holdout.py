@@ -14,7 +14,7 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import create_config_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
 from fedbandit.cli.output import json_option, print_table, write_json
-from fedbandit.coordinator.admin.formatting import format_minute, format_value
+from fedbandit.coordinator.admin.formatting import format_gain, format_minute, format_value
 from fedbandit.coordinator.operator_changes.changes import SetHoldout
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions
@@ -131,7 +131,8 @@ def compare_holdout(
         ("holdout", result.holdout_store_count, format_value(result.holdout_value_per_checkout)),
     ]
     print_table(("group", "stores", "value per checkout"), rows)
-    click.echo(f"Gain: {result.gain:+.1%} (95% interval {result.gain_lower:+.1%} to {result.gain_upper:+.1%})")
+    gain, lower, upper = (format_gain(each, 1) for each in (result.gain, result.gain_lower, result.gain_upper))
+    click.echo(f"Gain: {gain} (95% interval {lower} to {upper})")
     if result.has_dominant_stores:
         click.echo(
             "Warning: a few stores have most of the value, which widens the interval. For a narrower one, start a new "
@@ -141,4 +142,4 @@ def compare_holdout(
     if result.gain_lower <= 0 <= result.gain_upper:
         click.echo("The interval includes 0, so these totals show no difference.")
     else:
-        click.echo(f"In the learning stores, that is a value of {result.gained_value:+,.0f}.")
+        click.echo(f"In the learning stores, that is a value of {format_value(result.gained_value)}.")

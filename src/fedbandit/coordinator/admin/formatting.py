@@ -76,6 +76,10 @@ def format_rate(rate: float) -> str:
     return f"{format_number(100 * rate, 2)}%"
 
 
+def format_gain(gain: float, min_decimal_count: int = 0) -> str:
+    return f"{'+' if gain >= 0 else '-'}{format_number(100 * abs(gain), min_decimal_count)}%"
+
+
 def format_share(share: float) -> str:
     """Only none and all print as 0% and 100%."""
     return "<1%" if 0 < share < 0.01 else ">99%" if 0.99 < share < 1 else f"{share:.0%}"
