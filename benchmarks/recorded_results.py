@@ -32,7 +32,7 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
     state.results = results
     segment_day_count = sum(bool(each.estimates.segment_rates) for each in results.periods)
     click.echo(f"Of 800 days, {segment_day_count} keep their rates by segment.")
-    for segment in ("", None):
+    for segment in ("", "segment-0", None):
         start_s = time.process_time()
         build_rankings(capture_source(state), ResultsQuery(segment=segment, campaign=1))
         click.echo(f"Combining them for segment {segment!r} takes {time.process_time() - start_s:.2f} s.")

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ from fedbandit.coordinator.admin.schema import ResultsQuery
 from fedbandit.coordinator.estimates.estimation_job import JobBuilder
 from fedbandit.coordinator.estimates.estimator_process import JobRunner
 from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.results import recorder
 from fedbandit.learning.view.model import decode_model
 from fedbandit.protocol import limits
 from fedbandit.protocol.catalogue import Offer
@@ -100,7 +102,8 @@ def create_estimator(coordinator):
     builder, runner = JobBuilder(False), JobRunner()
 
     def estimate_rates():
-        command = runner.run_job(builder.build_job(coordinator.state)).command
+        with mock.patch.object(recorder.logger, "exception", side_effect=AssertionError("a past fit failed")):
+            command = runner.run_job(builder.build_job(coordinator.state)).command
         coordinator.apply(command)
         context = asyncio.run(dashboard.describe_campaign(coordinator.state, ResultsQuery(segment="")))
         dashboard.render_page("overview.html", replica=None, replica_states={}, **context)

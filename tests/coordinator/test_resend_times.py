@@ -10,6 +10,7 @@ from fedbandit.coordinator.estimates.estimator_process import JobRunner
 from fedbandit.coordinator.estimates.evidence_copy import EvidenceCopy, EvidenceSender
 from fedbandit.coordinator.restore import resend_times
 from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.results.tables import decode_table
 from fedbandit.coordinator.serving.store_api import parse_resend_request
 from fedbandit.coordinator.state import evidence
 from fedbandit.coordinator.state.commands import Merge, ReportSettings, Tick
@@ -102,8 +103,8 @@ def test_running_estimator_uses_the_corrected_times():
     builder, runner = JobBuilder(has_aggregator=False), JobRunner()
     runner.run_job(builder.build_job(coordinator.state))
     coordinator.advance_time(error_s)
-    summaries = runner.run_job(builder.build_job(coordinator.state)).command.summaries
-    assert summaries[1].evidence_time_ms == max(expected_times_ms)
+    latest = decode_table(runner.run_job(builder.build_job(coordinator.state)).command.results.latest)
+    assert round(1000 * latest.offers["evidence_time_s"][1]) == max(expected_times_ms)
 
 
 def test_correction_is_no_eviction():

@@ -16,7 +16,7 @@ from fedbandit.coordinator.estimates.estimator_process import JobRunner
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_file import decode_settings, encode_settings, encode_update
-from fedbandit.coordinator.results import combination, periods, tables
+from fedbandit.coordinator.results import combination, periods, recorder, tables
 from fedbandit.coordinator.results.migrations import CELL_DTYPE
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.results.released import OfferBasis, OfferSummary, RecordEstimates
@@ -172,6 +172,7 @@ LATER_CHANGES = st.sampled_from(
         changes.UpsertOffers((Offer("jam"),), retires_others=True),
         changes.SetCampaign(get_day_start_s(2), get_day_start_s(9), True),
         changes.SetCampaign(get_day_start_s(30), None, True),
+        changes.SetCampaign(get_day_start_s(0), get_day_start_s(9), True),
         changes.SetStoreToken("c", None),
         changes.SetHoldout(("a", "c")),
         changes.UpsertStores((changes.Enrolment("new", "airport", hash_token("new"), 10**9),)),
@@ -200,6 +201,26 @@ def test_later_changes_rows_and_evictions_leave_a_finished_campaign_unchanged(ca
         chain.run_day(dict.fromkeys(RATES, 0.02))
         chain.advance_time((day_count - 1) * DAY_S)
         assert chain.get_recorded(campaign=1) == expected
+
+
+@pytest.mark.parametrize(("day_count", "campaigns"), [(1, [1]), (2, [1, 2])])
+def test_later_end_extends_only_a_running_campaign(day_count, campaigns):
+    chain = Chain()
+    for day in range(3):
+        if day == day_count:
+            chain.apply_change(changes.SetCampaign(get_day_start_s(0), get_day_start_s(9), True))
+        chain.run_day()
+    assert [each.campaign for each in chain.get_gains()] == campaigns
+
+
+def test_failing_fit_of_a_day_stops_no_model_and_is_repeated(monkeypatch, caplog):
+    chain = Chain()
+    with monkeypatch.context() as patch:
+        patch.setattr(recorder, "summarize_past_rates", None)
+        chain.run_day()
+    assert chain.get_estimates()["tea"].rank == 1 and not chain.get_gains() and "failed" in caplog.text
+    chain.run_estimator()
+    assert chain.get_estimates(campaign=1)["tea"].rank == 1
 
 
 def test_last_campaign_stays_on_show_until_the_next_begins():
@@ -403,7 +424,11 @@ def test_cells_keep_their_values_and_do_not_drift_when_encoded_again(seed, scope
     generator, cells = np.random.default_rng(seed), tables.create_cells(scope_count, offer_count)
     cells[:] = generator.choice([0.0, 1e-12, 0.0123, 0.5, 1.0, np.nan], cells.shape)
     cells[tables.HAS_EVIDENCE :] = generator.integers(0, 2**30, cells[tables.HAS_EVIDENCE :].shape)
-    decoded = tables._decode_cells(encoded := tables._encode_cells(cells), scope_count, offer_count)
+    decoded = tables._decode_cells(
+        encoded := tables._encode_cells(cells), scope_count, offer_count, [*range(scope_count)]
+    )
+    last = tables._decode_cells(encoded, scope_count, offer_count, [scope_count - 1])
+    np.testing.assert_array_equal(last, decoded[:, -1:])
     np.testing.assert_allclose(decoded[: tables.LOG_SD], cells[: tables.LOG_SD], rtol=0.001, atol=1e-40)
     np.testing.assert_allclose(decoded[tables.LOG_SD :], cells[tables.LOG_SD :], rtol=0, atol=0.001)
     assert tables._encode_cells(decoded) == encoded

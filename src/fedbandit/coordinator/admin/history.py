@@ -8,7 +8,7 @@ import numpy as np
 
 from fedbandit.coordinator.admin.rankings import Rankings, ReportSource
 from fedbandit.coordinator.results.records import Period
-from fedbandit.coordinator.results.tables import CHAIN, decode_table
+from fedbandit.coordinator.results.tables import decode_table
 
 MAX_POINT_COUNT = 32
 CHARTED_OFFER_COUNT = 5
@@ -30,8 +30,10 @@ class Chart:
 def chart_leaders(source: ReportSource, rankings: Rankings, scope: int) -> Chart | None:
     """Chart the selected periods, or for the present, the campaign so far."""
     table, results, scope_name = rankings.table, source.results, list(rankings.table.store_counts)[scope]
-    start_s, leaders = source.catalogue.campaign_start_s, rankings.sort_offers(scope)[:CHARTED_OFFER_COUNT].tolist()
-    periods = rankings.periods or [each for each in results.periods if each.campaign_start_s == start_s]
+    leaders = rankings.sort_offers(scope)[:CHARTED_OFFER_COUNT].tolist()
+    periods = rankings.periods or [
+        each for each in results.periods if each.campaign_number == results.periods[-1].campaign_number
+    ]
     periods = [each for each in periods if each.estimates and each.estimates.offers]
     step = -(-len(periods) // MAX_POINT_COUNT) or 1
     points: list[Point] = []
@@ -70,7 +72,7 @@ def build_chart(points: Sequence[Point], offer_names: Mapping[str, str]) -> Char
 
 def _list_values(period: Period, scope_name: str) -> dict[str, float]:
     assert period.estimates is not None
-    table = decode_table(period.estimates, scope_name != CHAIN)
+    table = decode_table(period.estimates, scope_name)
     if scope_name not in table.store_counts:
         return {}
     rankings, scope = Rankings(table, table.has_evidence, ()), list(table.store_counts).index(scope_name)

@@ -38,6 +38,8 @@ class ReportSource(NamedTuple):
     catalogue: Catalogue
     store_counts: dict[str, int]
     results: Results
+    max_read_count: float = np.inf
+    """See `combine_periods`."""
 
 
 class Gain(NamedTuple):
@@ -124,7 +126,7 @@ def select_periods(results: Results, query: ResultsQuery) -> list[Period]:
 
 def rank_periods(source: ReportSource, periods: Sequence[Period], segment: str | None) -> Rankings:
     """An offer that was paused for longer than it was served keeps its rates, but has no rank."""
-    table = combine_periods(periods, segment, source.results.exclusion_checksum)
+    table = combine_periods(periods, segment, source.results.exclusion_checksum, source.max_read_count)
     return Rankings(table, table.offers["served_s"] >= table.offers["paused_s"], periods)
 
 
@@ -145,7 +147,11 @@ def build_rankings(source: ReportSource, query: ResultsQuery) -> Rankings:
     present.offers["served_s"] = 0.0
     other_ids = set(present.offer_ids) - {first.table.offer_ids[index] for index in np.flatnonzero(is_first)}
     recorded = combine_periods(
-        results.periods if other_ids else (), query.segment, results.exclusion_checksum, other_ids
+        results.periods if other_ids else (),
+        query.segment,
+        results.exclusion_checksum,
+        source.max_read_count,
+        other_ids,
     )
     parts = [(first.table, is_first), (recorded, recorded.has_evidence), (present, np.ones(len(present.offers), bool))]
     counts = present.store_counts | first.table.store_counts

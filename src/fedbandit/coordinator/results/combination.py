@@ -42,18 +42,22 @@ def sum_gains(periods: Iterable[Period]) -> tuple[dict[str, int], dict[str, Floa
 
 
 def combine_periods(
-    periods: Sequence[Period], segment: str | None, exclusion_checksum: int, offer_ids: Collection[str] | None = None
+    periods: Sequence[Period],
+    segment: str | None,
+    exclusion_checksum: int,
+    max_read_count: float,
+    offer_ids: Collection[str] | None = None,
 ) -> Table:
     """Return the scopes `CHAIN` and `segment`, or all for None. `offer_ids` limits the offers.
 
     The errors of different periods are added as if they were fully correlated, because their fits share rows.
-    Raises `ReportSizeError`.
+    Raises `ReportSizeError`, also if all segments would need more than `max_read_count` stored cells.
     """
     store_counts, gains = sum_gains(periods)
     store_counts = {name: count for name, count in store_counts.items() if segment is None or name in (CHAIN, segment)}
     records = tuple((each.estimates, each.basis) for each in periods if each.estimates and each.estimates.offers)
     ids = None if offer_ids is None else frozenset(offer_ids)
-    table = _combine_records(records, tuple(store_counts), exclusion_checksum, ids)
+    table = _combine_records(records, tuple(store_counts), exclusion_checksum, max_read_count, ids)
     scope_gains = np.array([gains[name] for name in store_counts])
     return Table(table.offer_ids, table.offer_names, table.offers, store_counts, table.cells, scope_gains)
 
@@ -63,23 +67,28 @@ def _combine_records(
     records: tuple[tuple[Estimates, bytes], ...],
     scope_names: tuple[str, ...],
     exclusion_checksum: int,
+    max_read_count: float,
     offer_ids: frozenset[str] | None,
 ) -> Table:
     """An open dashboard repeats its request every few seconds. The result is shared, and has no counts or gains."""
     names: dict[str, str] = {}
-    selected = []
+    selected, read_count = [], 0
     for estimates, basis in records:
-        table = tables.decode_table(estimates, includes_segments=False)
+        table = tables.decode_table(estimates, CHAIN)
         pairs = zip(table.offer_ids, table.offer_names, strict=True)
         if found := {key: name for key, name in pairs if offer_ids is None or key in offer_ids}:
             names |= found
             selected.append((estimates, basis))
+            read_count += len(table.offer_ids) * len(scope_names)
     check_report_size(len(names) * len(scope_names))
+    segment = None if len(scope_names) > 2 else scope_names[-1]
+    if segment is None and read_count > max_read_count:
+        raise ReportSizeError(f"the report would read {read_count:,} rates; select one segment or fewer days")
     sums = _Sums(list(names), scope_names)
     for estimates, basis in selected:
         rows = np.frombuffer(basis, BASIS_DTYPE)
         ignores_exclusions = (rows["stored_count"] > 0) & (rows["exclusion_checksum"] != exclusion_checksum)
-        sums.add_table(tables.decode_table(estimates, len(scope_names) > 1), ignores_exclusions)
+        sums.add_table(tables.decode_table(estimates, segment), ignores_exclusions)
     return sums.build_table(list(names.values()))
 
 

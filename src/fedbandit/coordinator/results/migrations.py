@@ -29,9 +29,10 @@ def migrate_results(job: ResultsInput, catalogue: Catalogue, numbers: Mapping[st
         (point.time_ms, {name: {offer_ids[key]: each[key] for key in each} for name, each in point.values.items()})
         for point in job.released.history.points
     )
-    campaign_start_s = catalogue.campaign_start_s if 1000 * catalogue.campaign_start_s < job.time_ms else 0.0
+    has_started = 1000 * catalogue.campaign_start_s < job.time_ms
+    span_s = (catalogue.campaign_start_s, catalogue.campaign_end_s) if has_started else (0.0, None)
     runs = _infer_runs(catalogue, summaries, start_ms, job.time_ms)
-    if (period := create_period(runs, campaign_start_s, job.store_counts)) is None:
+    if (period := create_period(runs, span_s, job.store_counts)) is None:
         return Results(job.time_ms, migrated_points=points)
     runs, ends_ms = decode_runs(period.runs), list_served_ends(period)
     table = evaluation.create_table(runs, job.store_counts)

@@ -39,10 +39,10 @@ def extend_results(results: Results, catalogue: Catalogue, store_counts: Mapping
     """Record that `catalogue` and `store_counts` have held from `results.until_ms` to `time_ms`."""
     if results.until_ms is None or time_ms <= results.until_ms:
         return results
-    periods = list(results.periods)
+    periods, span_s = list(results.periods), (catalogue.campaign_start_s, catalogue.campaign_end_s)
     for start_ms, end_ms in _split_into_days(results.until_ms, time_ms):
         runs = list_runs(catalogue, start_ms, end_ms)
-        if store_counts and (period := create_period(runs, catalogue.campaign_start_s, store_counts)):
+        if store_counts and (period := create_period(runs, span_s, store_counts)):
             _append_period(periods, period)
     return replace(results, until_ms=time_ms, periods=tuple(periods))
 
@@ -59,14 +59,16 @@ def create_run(offer: Offer, campaign_start_s: float) -> Run:
     return Run(*terms, max(offer.start_s, campaign_start_s), offer.is_paused, math.ceil(1000 * offer.start_s), end_ms)
 
 
-def create_period(runs: Sequence[Run], campaign_start_s: float, store_counts: Mapping[str, int]) -> Period | None:
+def create_period(
+    runs: Sequence[Run], campaign_span_s: tuple[float, float | None], store_counts: Mapping[str, int]
+) -> Period | None:
     """Return None if every run is paused."""
     if not (served := [run for run in runs if not run.is_paused]):
         return None
     start_ms, end_ms = min(run.start_ms for run in served), max(run.end_ms for run in served)
     final_ms = end_ms + math.ceil(1000 * max(run.outcome_window_s for run in served)) + LATE_EVIDENCE_MS
     encoded_runs = encode_message(_clip_runs(runs, start_ms, end_ms))
-    return Period(start_ms, end_ms, 1, campaign_start_s, dict(store_counts), encoded_runs, final_ms)
+    return Period(start_ms, end_ms, 1, campaign_span_s, dict(store_counts), encoded_runs, final_ms)
 
 
 def list_served_ends(period: Period) -> dict[str, int]:
@@ -151,9 +153,12 @@ def _clip_runs(runs: Iterable[Run], start_ms: int, end_ms: int) -> list[Run]:
 
 
 def _find_campaign_number(periods: Sequence[Period], period: Period) -> int:
+    """Another start begins the next campaign, and so does another end once the previous one has passed."""
     if not periods:
         return 1
-    return periods[-1].campaign_number + (periods[-1].campaign_start_s != period.campaign_start_s)
+    (last_start_s, last_end_s), (start_s, end_s) = periods[-1].campaign_span_s, period.campaign_span_s
+    has_ended = last_end_s is not None and 1000 * last_end_s <= period.start_ms
+    return periods[-1].campaign_number + (start_s != last_start_s or (has_ended and end_s != last_end_s))
 
 
 def _append_period(periods: list[Period], period: Period) -> None:
@@ -171,6 +176,7 @@ def _append_period(periods: list[Period], period: Period) -> None:
             periods[-1] = replace(
                 last,
                 end_ms=period.end_ms,
+                campaign_span_s=period.campaign_span_s,
                 store_counts=period.store_counts,
                 runs=encode_message(runs),
                 final_ms=max(last.final_ms, period.final_ms),
@@ -181,7 +187,7 @@ def _append_period(periods: list[Period], period: Period) -> None:
 
 def _append_part(periods: list[Period], period: Period, start_ms: int, end_ms: int) -> None:
     runs = _clip_runs(decode_runs(period.runs), start_ms, end_ms)
-    if part := create_period(runs, period.campaign_start_s, period.store_counts):
+    if part := create_period(runs, period.campaign_span_s, period.store_counts):
         _append_period(periods, part)
 
 

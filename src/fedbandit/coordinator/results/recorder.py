@@ -1,5 +1,6 @@
 """In the estimator process, estimates each period that is new, has grown, or has received late evidence."""
 
+import logging
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
@@ -21,6 +22,8 @@ from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.summary import RateSummary
 from fedbandit.learning.past_rates import summarize_past_rates
 from fedbandit.protocol.catalogue import Catalogue, Offer
+
+logger = logging.getLogger(__name__)
 
 MAX_DUTY_CYCLE = 0.1
 BURST_S = 3.0
@@ -81,10 +84,13 @@ class ResultRecorder:
                 self._next_start_ms = period.start_ms
                 return tuple(updates), True
             index = index or RowIndex(rows.rows, rows.is_included, rows.exclusion_checksum, time_ms)
-            if update := self._update_period(period, index, rows, chain, time_ms):
+            try:
+                if (update := self._update_period(period, index, rows, chain, time_ms)) is None:
+                    continue
                 updates.append(update)
-                cost_s = (time.process_time() - start_s) / MAX_DUTY_CYCLE
-                self._bucket_full_s = max(self._bucket_full_s, now_s) + cost_s
+            except Exception:  # One day's fit must not stop the models, or the other days. Each run repeats it.
+                logger.exception("estimating the period with start_ms %d failed", period.start_ms)
+            self._bucket_full_s = max(self._bucket_full_s, now_s) + (time.process_time() - start_s) / MAX_DUTY_CYCLE
         self._next_start_ms = 0
         return tuple(updates), False
 

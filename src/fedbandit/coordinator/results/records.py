@@ -35,8 +35,8 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
     start_ms: int
     end_ms: int
     campaign_number: int
-    campaign_start_s: float
-    """Identifies the campaign in the catalogue."""
+    campaign_span_s: tuple[float, float | None]
+    """The campaign's start and end in the catalogue, at `end_ms`."""
     store_counts: dict[str, int]
     """By segment, without revoked stores."""
     runs: bytes

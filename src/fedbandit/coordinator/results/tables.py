@@ -114,37 +114,46 @@ def decode_gains(estimates: Estimates) -> tuple[dict[str, int], FloatArray]:
     return store_counts, np.frombuffer(gains, "<f8").reshape(-1, len(GAIN_FIELDS))
 
 
-def decode_table(estimates: Estimates, includes_segments: bool = True) -> Table:
-    """`estimates.offers` has not expired. The result has no segment if their rates have."""
+def decode_table(estimates: Estimates, segment: str | None = None) -> Table:
+    """Return the scopes `CHAIN` and `segment`, or all for None, unless their rates have expired.
+
+    `estimates.offers` has not expired.
+    """
     store_counts, gains = decode_gains(estimates)
     offer_ids, names, offers, chain_cells = msgspec.msgpack.decode(
         zlib.decompress(estimates.offers), type=tuple[list[str], list[str], bytes, bytes]
     )
-    cells = _decode_cells(chain_cells, 1, len(offer_ids))
-    if includes_segments and estimates.segment_rates:
-        segment_cells = _decode_cells(zlib.decompress(estimates.segment_rates), len(gains) - 1, len(offer_ids))
+    cells, scope_names = _decode_cells(chain_cells, 1, len(offer_ids), [0]), list(store_counts)
+    indexes = [
+        index for index, name in enumerate(scope_names[1:]) if estimates.segment_rates and segment in (None, name)
+    ]
+    if indexes:
+        segment_cells = _decode_cells(zlib.decompress(estimates.segment_rates), len(gains) - 1, len(offer_ids), indexes)
         cells = np.concatenate([cells, segment_cells], axis=1)
-    else:
-        store_counts, gains = {CHAIN: store_counts[CHAIN]}, gains[:1]
-    return Table(offer_ids, names, np.frombuffer(offers, OFFER_DTYPE), store_counts, cells, gains)
+    scopes = [0, *(index + 1 for index in indexes)]
+    store_counts = {scope_names[scope]: store_counts[scope_names[scope]] for scope in scopes}
+    return Table(offer_ids, names, np.frombuffer(offers, OFFER_DTYPE), store_counts, cells, gains[scopes])
 
 
 def _encode_cells(cells: FloatArray) -> bytes:
-    """Store the differences from the rate and between scopes, one byte plane after another, so that they compress."""
+    """Store the differences from the rate and from the first scope, by byte plane, so that they compress."""
     with np.errstate(divide="ignore"):
         values = np.concatenate([np.maximum(np.log(cells[:LOG_SD]), _MIN_LOG_RATE), cells[LOG_SD:]])
     codes = np.nan_to_num(np.clip(np.rint(values * _SCALES), _MISSING_CODE, -_MISSING_CODE), nan=_MISSING_CODE)
     codes = codes.astype("<i4")
     codes[LOWER : UPPER + 1] -= codes[RATE]
-    codes[:, 1:] = np.diff(codes, axis=1)
+    codes[:, 1:] -= codes[:, :1]
     zigzag = (codes << 1) ^ (codes >> 31)
     return np.ascontiguousarray(zigzag).view(np.uint8).reshape(-1, 4).T.tobytes()
 
 
-def _decode_cells(encoded: bytes, scope_count: int, offer_count: int) -> FloatArray:
-    zigzag = np.frombuffer(encoded, np.uint8).reshape(4, -1).T.copy().view("<u4")
-    differences = ((zigzag >> 1) ^ -(zigzag & 1)).view("<i4").reshape(len(CELL_FIELDS), scope_count, offer_count)
-    codes = differences.cumsum(axis=1, dtype=np.int32)
+def _decode_cells(encoded: bytes, scope_count: int, offer_count: int, scopes: list[int]) -> FloatArray:
+    planes = np.frombuffer(encoded, np.uint8).reshape(4, len(CELL_FIELDS), scope_count, offer_count)[:, :, [0, *scopes]]
+    zigzag = planes[0].astype(np.uint32)
+    for index in range(1, 4):
+        zigzag |= planes[index].astype(np.uint32) << 8 * index
+    differences = ((zigzag >> 1) ^ -(zigzag & 1)).view(np.int32)
+    codes = differences[:, 1:] + differences[:, :1] * (np.array(scopes) > 0)[:, None]
     codes[LOWER : UPPER + 1] += codes[RATE]
     cells = np.where(codes == _MISSING_CODE, np.nan, codes / _SCALES)
     cells[:LOG_SD] = np.exp(cells[:LOG_SD])
