@@ -108,6 +108,7 @@ def test_no_value_is_rounded_away(value, rate):
     assert parse_number(format_offer_value(value)) == value
     assert parse_number(format_value(value * rate)) == pytest.approx(value * rate, rel=0.05, abs=0)
     assert parse_number(format_gain(-rate)) == pytest.approx(-100 * rate, rel=0.05, abs=0)
+    assert len(format_rate(rate)) <= 8
     assert parse_number(format_rate(rate)) == pytest.approx(100 * rate, rel=0.05, abs=0)
 
 

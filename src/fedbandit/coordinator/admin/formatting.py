@@ -10,6 +10,8 @@ from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 
+MIN_FIXED_POINT_EXPONENT = -4
+"""A smaller number, such as the lower end of a wide interval, would not fit a table's column."""
 CONDITION_TITLES: dict[Condition, str] = {
     "silent": "Silent for a day",
     "outdated": "Outdated offers",
@@ -58,6 +60,8 @@ def describe_missing_estimate(estimate: OfferEstimate) -> str:
 def format_number(number: float, min_decimal_count: int) -> str:
     """Add decimals until two digits are significant, so that only 0 prints as 0."""
     leading_exponent = math.floor(math.log10(abs(number))) if number and math.isfinite(number) else 1
+    if leading_exponent < MIN_FIXED_POINT_EXPONENT:
+        return f"{number:.1e}"
     return f"{number:,.{max(min_decimal_count, 1 - leading_exponent)}f}"
 
 
