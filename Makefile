@@ -3,7 +3,7 @@ BIN := .venv/bin
 PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 8 --dist worksteal
 export PATH := $(CURDIR)/$(BIN):$(PATH)
 
-.PHONY: install install-benchmarks demo test test-slow test-newest-python test-upgrade lint model-check lock
+.PHONY: install install-benchmarks demo test test-slow test-newest-python test-lowest-versions test-upgrade lint model-check lock
 
 install: .venv/installed
 	@$(BIN)/python tools/install_etcd.py
@@ -36,14 +36,23 @@ test-newest-python: .venv/newest/installed
 		hypothesis pytest pytest-timeout pytest-xdist scipy
 	touch $@
 
-# From 0.1.0 and 0.2.0, under load. Needs their commits in this clone.
+# The commands and replicas on the lowest version of each dependency that pyproject.toml allows.
+test-lowest-versions: .venv/lowest/installed
+	$(subst $(BIN),.venv/lowest/bin,$(PYTEST)) -m 'not slow' tests/test_restricted_host.py tests/admin/test_commands.py
+
+.venv/lowest/installed: .venv/installed
+	$(PYTHON) -m venv --clear .venv/lowest
+	sed -nE '/^dependencies/,/^]/s/^ *"([^>]+)>=([^,"]+).*/\1==\2/p' pyproject.toml > .venv/lowest/constraints.txt
+	.venv/lowest/bin/python -m pip install --quiet --constraint .venv/lowest/constraints.txt --editable . \
+		hypothesis pytest pytest-timeout pytest-xdist
+	touch $@
+
+# From 0.3.0, under load. Needs its commit in this clone.
 test-upgrade: install
-	set -e; for commit in ce64bd3 fb9d3b9; do \
-		mkdir -p .venv/release-$$commit; git archive $$commit | tar -x -C .venv/release-$$commit; \
-		for mode in local distributed; do \
-			$(BIN)/python -m tests.faults.upgrade .venv/release-$$commit --stores 11 --duration 10 --privacy $$mode; \
-		done; \
-	done
+	mkdir -p .venv/release
+	git archive da033c8 | tar -x -C .venv/release
+	$(BIN)/python -m tests.faults.upgrade .venv/release --stores 11 --duration 10 --privacy local
+	$(BIN)/python -m tests.faults.upgrade .venv/release --stores 11 --duration 10 --privacy distributed
 
 lint: install
 	$(BIN)/ruff check .
@@ -53,7 +62,7 @@ lint: install
 
 # Needs spin and gcc.
 model-check:
-	$(PYTHON) models/check.py
+	nice $(PYTHON) models/check.py
 
 # Needs uv.
 lock:

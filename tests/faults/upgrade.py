@@ -40,12 +40,12 @@ import fcntl, os
 from tests.faults import operator_faults
 from tests.faults.remote.__main__ import main
 
-def change_offer_until_upgrade(*arguments, change_offer=operator_faults._change_offer):
+def change_offer_until_upgrade(*arguments, change_offer=operator_faults.change_offer):
     with open(os.environ["OPERATOR_LOCK_PATH"]) as file:
         fcntl.flock(file, fcntl.LOCK_SH)
         return not file.read() and change_offer(*arguments)
 
-operator_faults._change_offer = change_offer_until_upgrade
+operator_faults.change_offer = change_offer_until_upgrade
 main()
 """
 """The release's operator runs until the lock file has content."""
