@@ -1,5 +1,6 @@
 """Typed wrappers around numba's decorators."""
 
+import contextlib
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
@@ -15,7 +16,10 @@ CALLEE_OPTIONS = {**_OPTIONS, "forceinline": True}
 
 def compile_kernel(function: Function) -> Function:
     """Compile `function` on its first call, cached on disk and without the GIL. It must see only finite floats."""
-    return cast(Function, numba.njit(cache=True, nogil=True, **_OPTIONS)(function))
+    kernel = numba.njit(nogil=True, **_OPTIONS)(function)
+    with contextlib.suppress(RuntimeError):  # No cache directory is writable, so each process compiles it again.
+        kernel.enable_caching()
+    return cast(Function, kernel)
 
 
 def register_callee(function: Function) -> Function:
