@@ -4,27 +4,19 @@ import itertools
 from collections.abc import Iterator, Sequence
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState
-from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.state.migrations import FIRST_FORMAT_VERSION, migrate_evidence, migrate_header
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Section, TotalsRow
 from fedbandit.replication.state_machine import check_format_version
 
 FORMAT_VERSION = 5
-RELEASED_FORMAT_VERSION = 2
 READABLE_VERSIONS = (2, 3, 4, 5)
-"""Versions 4 and 5 only add fields that have defaults."""
 STORES_PER_PART = 2_000
-
-_ADDED_COLUMNS = {"keyless_share": 1.0, "wait_s": 0.0, "slot_id": 0, "owner_index": 0}
-_RELEASED_ROW_DTYPE = np.dtype([column for column in EVIDENCE_ROW_DTYPE.descr if column[0] not in _ADDED_COLUMNS])
-_ReleasedTotals = tuple[list[int], list[int], list[int], list[int], list[int]]
-"""The columns of `TotalsRow`, with offer numbers for IDs."""
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):
@@ -77,14 +69,15 @@ def restore_state(parts: Sequence[memoryview]) -> CoordinatorState:
     if len(parts) < 2:
         raise ProtocolError(f"the coordinator's snapshot has {len(parts)} parts, expected at least 2")
     encoded_header, evidence, *others = parts
-    if check_format_version(encoded_header, READABLE_VERSIONS, "the coordinator's snapshot") > RELEASED_FORMAT_VERSION:
+    if check_format_version(encoded_header, READABLE_VERSIONS, "the coordinator's snapshot") > FIRST_FORMAT_VERSION:
         header = decode_message(encoded_header, _Header)
         state, encoded_stores = header.state, others[header.segment_count :]
         segments = [decode_message(encoded, _Segment) for encoded in others[: header.segment_count]]
         state.flushed_evidence = bytearray(evidence)
     else:
-        (state, segments), encoded_stores = _migrate_header(encoded_header), others
-        state.flushed_evidence = _migrate_evidence(evidence)
+        state, segment_fields = migrate_header(encoded_header)
+        segments, encoded_stores = [_Segment(*fields) for fields in segment_fields], others
+        state.flushed_evidence = migrate_evidence(evidence)
     for saved in segments:
         segment = state.ensure_segment(saved.name)
         segment.estimates = Section.from_bytes(saved.estimates)
@@ -98,23 +91,3 @@ def restore_state(parts: Sequence[memoryview]) -> CoordinatorState:
             if contact is not None:
                 state.contacts[account.store_id] = contact
     return state
-
-
-def _migrate_header(encoded: memoryview) -> tuple[CoordinatorState, list[_Segment]]:
-    """Format 2 split a segment's totals into those that its estimates covered, and the recent ones."""
-    _, state, released = decode_message(encoded, tuple[int, CoordinatorState, list[tuple[str, bytes, _ReleasedTotals]]])
-    offer_ids, segments = list(state.offer_numbers), []
-    for name, estimates, recent in released:
-        _, covered, model = decode_message(estimates, tuple[int, _ReleasedTotals, bytes])
-        rows = itertools.chain(zip(*covered, strict=True), zip(*recent, strict=True))
-        segments.append(_Segment(name, model, [(offer_ids[row[0]], *row[1:]) for row in rows]))
-    return state, segments
-
-
-def _migrate_evidence(encoded: memoryview) -> bytearray:
-    released = np.frombuffer(encoded, _RELEASED_ROW_DTYPE)
-    rows = np.zeros(len(released), EVIDENCE_ROW_DTYPE)
-    for name in EVIDENCE_ROW_DTYPE.names or ():
-        rows[name] = _ADDED_COLUMNS[name] if name in _ADDED_COLUMNS else released[name]
-    rows["owner_index"] = rows["store_index"]
-    return bytearray(rows.tobytes())
