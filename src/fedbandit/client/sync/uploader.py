@@ -7,6 +7,21 @@ Invariants:
   pending increment's is charged when that is refused, or when the epoch ends. Nothing is sealed until then.
 - An acknowledged increment is sent again to every later epoch that may lack it, also after one of them has refused it.
 - At most one increment is pending, and it stays pending until it is acknowledged or finally refused.
+
+The store has charged every cost that it has seen in any ledger:
+
+    accountant.lifetime_cost = explained_cost + lost_cost + unshown cost
+
+The unshown cost is that of own increments whose grant no ledger has shown: refused ones, and at first the pending one.
+
+| Event | Change |
+|---|---|
+| A seal | The lifetime cost and the unshown cost rise |
+| A ledger shows the pending increment's grant | Its cost moves from unshown to explained |
+| A ledger shows a later grant, and may hide that one | The same, and `deferred_cost` remembers it |
+| A deferred increment is refused, or its epoch ends | It was foreign: the lifetime and unshown costs rise |
+| A ledger shows a foreign grant | The lifetime cost and the explained cost rise |
+| A restored ledger lacks grants | Their cost moves from explained to lost, and back with the next epoch |
 """
 
 import itertools
@@ -44,8 +59,8 @@ class _Progress(msgspec.Struct, array_like=True):
     adopted_digest: bytes = b""
     """The latest grant that the ledger showed for another copy of this store."""
     next_seal_s: float = -math.inf
-    explained_cost: int = -1
-    """The part of the ledger's `lifetime_cost` that the store has charged. State format 3 lacks it."""
+    explained_cost: int = 0
+    """The part of the ledger's `lifetime_cost` that the store has charged."""
     explained_sequence: int = 0
     """The highest grant in `explained_cost`."""
     is_copy: bool = False
@@ -79,12 +94,6 @@ class Uploader:
                 self._highest_acknowledgement = sealed.acknowledgement
             elif sealed.state is not IncrementState.REFUSED:
                 self.pending = sealed
-        if self._progress.explained_cost < 0:
-            self._progress.explained_cost = accountant.lifetime_cost
-            self._progress.explained_sequence = self._progress.last_sequence
-            if self.pending is not None and self.pending.state is IncrementState.SEALED:  # No ledger has shown it yet.
-                self._progress.explained_cost -= self.pending.cost
-                self._progress.explained_sequence = self.pending.sequence - 1
         self.resends = self._read_resends(self._progress.settled_sequence, self.epoch)
         """The first of the acknowledged increments that the current epoch may lack. Empty only if there is none."""
         self._granted: SealedIncrement | None = None
@@ -137,8 +146,17 @@ class Uploader:
         """The increment that the next request is about."""
         return self.resends[0] if self.resends else self.pending
 
+    def check_costs(self) -> None:
+        """Assert the module's equation. The store calls it only before a seal, where a failure stops no recall."""
+        progress, pending = self._progress, self.pending
+        unshown_cost = self._accountant.lifetime_cost - progress.explained_cost - progress.lost_cost
+        is_pending_unshown = pending is not None and pending.sequence > progress.explained_sequence
+        assert unshown_cost >= (pending.cost if pending and is_pending_unshown else 0), (unshown_cost, progress)
+        assert progress.deferred_cost in (0, pending.cost if pending else 0), progress
+
     def seal_increment(self, increment: Increment, key_hashes: Collection[int | None], campaign_s: float) -> None:
         """Charge and record `increment`. The caller commits durably before it calls `build_request`."""
+        self.check_costs()
         self._accountant.charge_increment(increment.cost, key_hashes)
         self.pending = SealedIncrement(
             increment.sequence,
@@ -290,7 +308,7 @@ class Uploader:
             foreign_cost -= pending.cost
         if foreign_cost > 0:
             self._accountant.charge_foreign_grants(foreign_cost)
-        # Lost grants hide this one's cost.
+        # With lost grants, the change in the ledger's cost understates that of the foreign grant.
         if is_reused or (is_foreign and is_new and (may_lack_grants or foreign_cost <= 0)):
             self._accountant.charge_foreign_grants(None)
         if foreign_cost > 0 or self.current is None:  # Otherwise a restored ledger may still regain own grants.
