@@ -14,9 +14,8 @@ from fedbandit.admin.client import AdminClient
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
 from fedbandit.coordinator.operator_changes.changes import SetAdminToken
-from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.refusals import RefusedError
-from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.store_config import read_store_config
 from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.http import hash_token
 from tests.admin.harness import open_terminal, run_chain, upload_evidence, upload_increments, wait_for_sync
@@ -112,7 +111,7 @@ def test_store_import_writes_ready_files_and_completes_after_an_interruption(cha
 def test_store_files_can_be_written_again_only_from_recorded_tokens(chain):
     shutil.rmtree(chain.directory / "stores")
     assert "Wrote 3" in chain.run_command("stores", "write-configs")
-    assert load_toml(chain.get_store_path("002"), StoreConfig) == chain.deployment.store_configs["002"]
+    assert read_store_config(chain.get_store_path("002")) == chain.deployment.store_configs["002"]
     (chain.directory / "tokens.sqlite").unlink()
     assert "lacks the tokens of 1 stores" in chain.run_command("stores", "write-configs", "002", exit_code=1)
 
@@ -199,7 +198,7 @@ def test_rotation_cannot_finish_before_it_starts(chain):
 
 def test_privacy_mode_survives_new_files_and_tokens(chain, tmp_path):
     def list_keys():
-        configs = (load_toml(chain.get_store_path(store_id), StoreConfig) for store_id in ("001", "002", "003"))
+        configs = (read_store_config(chain.get_store_path(store_id)) for store_id in ("001", "002", "003"))
         return [config.privacy.aggregator_key for config in configs]
 
     assert "no aggregator" in chain.run_command("stores", "set-privacy", "distributed", exit_code=1)
@@ -211,7 +210,7 @@ def test_privacy_mode_survives_new_files_and_tokens(chain, tmp_path):
     chain.run_command("stores", "rotate-token", "001")
     chain.run_command("stores", "write-configs")
     assert list_keys() == [key, None, key]
-    assert load_toml(chain.get_store_path("002"), StoreConfig) == chain.deployment.store_configs["002"]
+    assert read_store_config(chain.get_store_path("002")) == chain.deployment.store_configs["002"]
 
 
 def test_budget_of_a_store_that_has_uploaded_can_change(chain):
@@ -264,15 +263,15 @@ def test_new_store_files_keep_the_edited_settings(chain):
     path = chain.get_store_path("001")
     text = path.read_text().replace("epsilon = 1000.0", "epsilon = 0.3")
     path.write_text(f'state_directory = "/var/lib/store"\nmin_download_interval_s = 900.0\n{text}')
-    edited = load_toml(path, StoreConfig)
+    edited = read_store_config(path)
     chain.get_store_path("002").write_text("token =")
     chain.run_command("offers", "pause", "apple")
     chain.run_command("stores", "write-configs")
     chain.run_command("stores", "rotate-token", "001")
-    config = load_toml(path, StoreConfig)
+    config = read_store_config(path)
     assert config.catalogue.offers[0].is_paused and config.token != edited.token
     assert replace(config, token=edited.token, catalogue=edited.catalogue) == edited
-    assert load_toml(chain.get_store_path("002"), StoreConfig).privacy.epsilon == 1000
+    assert read_store_config(chain.get_store_path("002")).privacy.epsilon == 1000
     assert chain.get_store_path("002").with_suffix(".toml.invalid").read_text() == "token ="
 
 
@@ -282,11 +281,11 @@ def test_no_store_misses_a_recall_while_all_tokens_rotate(chain):
 
     chain.run_command("stores", "revoke-token", "003")
     with chain.open_store("002") as late_store, open_terminal(late_store) as terminal:
-        old_config = load_toml(chain.get_store_path("001"), StoreConfig)
+        old_config = read_store_config(chain.get_store_path("001"))
         assert "Wrote 2 store.toml" in chain.run_command("stores", "rotate-tokens")
-        new_config = load_toml(chain.get_store_path("001"), StoreConfig)
+        new_config = read_store_config(chain.get_store_path("001"))
         assert "under way" in chain.run_command("stores", "rotate-tokens")
-        assert load_toml(chain.get_store_path("001"), StoreConfig) == new_config
+        assert read_store_config(chain.get_store_path("001")) == new_config
         assert new_config.token != old_config.token
         assert list_waiting_ids() == ["001", "002"]
 

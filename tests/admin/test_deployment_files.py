@@ -18,7 +18,7 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.store_config import read_store_config
 from fedbandit.replication.certificates import read_bundle
 from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.http import hash_token
@@ -86,7 +86,7 @@ def test_repeated_token_rotation_changes_only_the_token(chain):
 
 def test_edited_privacy_mode_stays_until_set_privacy(tmp_path):
     def get_key():
-        return load_toml(path, StoreConfig).privacy.aggregator_key
+        return read_store_config(path).privacy.aggregator_key
 
     key = create_aggregator_deployment(tmp_path / "aggregator", ClusterOptions(replica_count=1)).link.public_key
     with run_chain(tmp_path / "chain") as chain:
@@ -108,7 +108,7 @@ def test_write_configs_keeps_a_token_that_was_rotated_after_its_start(chain):
     records = session.client.get_stores()
     chain.run_command("stores", "rotate-token", "002")
     stores.write_configs(session, records)
-    token = load_toml(chain.get_store_path("002"), StoreConfig).token
+    token = read_store_config(chain.get_store_path("002")).token
     assert hash_token(token).hex() == chain.admin.get_store("002").token_hash
 
 
@@ -124,7 +124,7 @@ def test_failed_write_leaves_no_truncated_store_file(chain):
     )
     assert b"File too large" in result.stderr
     chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n003,rural\n"))
-    assert len(load_toml(path, StoreConfig).catalogue.offers) == 2
+    assert len(read_store_config(path).catalogue.offers) == 2
 
 
 def test_store_with_a_long_encoded_id_gets_its_files(chain, tmp_path):
@@ -167,7 +167,7 @@ def test_privacy_mode_of_a_revoked_store_applies_to_its_next_token(tmp_path):
         chain.run_command("stores", "set-privacy", "distributed")
         for store_id in ("001", "002"):
             chain.run_command("stores", "rotate-token", store_id)
-            assert load_toml(chain.get_store_path(store_id), StoreConfig).privacy.aggregator_key == key
+            assert read_store_config(chain.get_store_path(store_id)).privacy.aggregator_key == key
 
 
 def test_host_with_a_zone_is_refused(stopped_chain, tmp_path):

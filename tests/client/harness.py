@@ -130,11 +130,14 @@ class Coordinator:
 
     def publish_demand(self, download_interval_s=30.0, demand_fields=None, **prior_fields):
         """Ask every store for 8 shared decisions of every offer in every slot, unless `demand_fields` differ."""
-        state, ones = self.machine.state, np.ones(len(OFFER_IDS))
+        ones = np.ones(len(OFFER_IDS))
         demand = replace(Demand(1.0, 1.0, 4, len(ones), 600.0, ones, 7.4 * ones, 10 * ones), **(demand_fields or {}))
         prior = replace(create_default_prior(ones, np.nan * ones, self.clock.true_s), **prior_fields)
         model = encode_model(SegmentModel(np.arange(len(ones)), prior, (demand,), download_interval_s))
-        update = SegmentEstimates("all", model)
+        self.publish_estimates(model)
+
+    def publish_estimates(self, model):
+        state, update = self.machine.state, SegmentEstimates("all", model)
         self.apply_command(PublishEstimates(state.estimates_revision, state.estimation_basis, (update,)))
 
     def publish_prior(self, rates, download_interval_s=30.0, **prior_fields):

@@ -5,8 +5,8 @@ from click.testing import CliRunner
 
 from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from fedbandit.cli.main import main
-from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.files import write_private_file
+from fedbandit.protocol.store_config import OFFERS_FILE_NAME, read_store_config
 from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import find_replica_configs
 from tests.coordinator.harness import CATALOGUE
@@ -22,8 +22,19 @@ def test_store_files_stay_in_their_directory_and_round_trip(tmp_path):
     deployment = create_deployment(tmp_path, options, dict.fromkeys(store_ids, "all"))
     for store_id, path in deployment.store_config_paths.items():
         assert path.resolve().parent.parent == tmp_path / "stores"
-        assert load_toml(path, StoreConfig) == deployment.store_configs[store_id]
+        assert read_store_config(path) == deployment.store_configs[store_id]
         assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+
+def test_stores_share_one_file_of_initial_offers_and_start_without_it(tmp_path, caplog):
+    options = DeploymentOptions(replica_count=1, catalogue=CATALOGUE)
+    paths = list(create_deployment(tmp_path, options, dict.fromkeys("abc", "all")).store_config_paths.values())
+    missing, damaged, intact = (path.with_name(OFFERS_FILE_NAME) for path in paths)
+    assert intact.stat().st_nlink == 3 and "coffee" not in paths[0].read_text()
+    missing.unlink()
+    write_private_file(damaged, b"damaged")
+    assert [len(read_store_config(path).catalogue.offers) for path in paths] == [0, 0, 3]
+    assert [str(damaged) in message for message in caplog.messages] == [True]
 
 
 @pytest.mark.parametrize(

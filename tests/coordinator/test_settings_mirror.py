@@ -182,10 +182,3 @@ def test_newer_copy_that_is_inaccessible_at_the_start_stops_the_replica_and_is_k
         asyncio.run(run_mirror())
     with pytest.raises(StorageError, match="force-start"):
         asyncio.run(SettingsMirror(InMemoryGroupCommit(coordinator), config).report_settings())
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/n-old-data-directory.md")
-def test_single_replica_refuses_an_old_log_while_its_copy_is_inaccessible(config):
-    mirror = SettingsMirror(InMemoryGroupCommit(create_rolled_back_coordinator(config)), config)
-    with unmount_directory(config.settings_path), pytest.raises(StorageError):
-        asyncio.run(mirror.report_settings())

@@ -20,8 +20,7 @@ from fedbandit.coordinator.operator_changes.changes import Enrolment, SetBudgets
 from fedbandit.privacy.budget import convert_to_nanoepsilon, convert_to_renewal_ms
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, Clock
-from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig, read_store_config
 from fedbandit.server.config import ReplicaConfig, load_replica_config
 from fedbandit.server.deployment import ClusterOptions, find_replica_configs
 from tests.faults import events
@@ -118,7 +117,7 @@ def load_coordinator_config(directory: Path) -> ReplicaConfig:
 
 
 def load_store_config(directory: Path, store: events.StoreEnrolled) -> StoreConfig:
-    config = load_toml(get_store_config_path(directory / STORES_DIRECTORY_NAME, store.store_id), StoreConfig)
+    config = read_store_config(get_store_config_path(directory / STORES_DIRECTORY_NAME, store.store_id))
     aggregator_key = None if store.segment == LOCAL_PRIVACY_SEGMENT else config.privacy.aggregator_key
     privacy = PrivacyConfig(
         epsilon=store.store_epsilon, renew_every_days=store.renew_every_days, aggregator_key=aggregator_key

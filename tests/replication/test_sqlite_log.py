@@ -101,13 +101,3 @@ def test_position_file_survives_damage_in_one_block(tmp_path_factory, position, 
         file.seek(slot_index * SLOT_BYTES + offset)
         file.write(garbage)
     assert read_position(path) == position
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="an old copy of a whole disk is a valid log")
-def test_old_copy_of_the_whole_disk_is_an_error(configuration, tmp_path_factory):
-    old_copy = shutil.copytree(configuration.data_directory, tmp_path_factory.mktemp("old") / "data")
-    asyncio.run(append_records(configuration))
-    shutil.rmtree(configuration.data_directory)
-    old_copy.rename(configuration.data_directory)
-    with pytest.raises(StorageError):
-        asyncio.run(append_records(configuration))

@@ -12,9 +12,16 @@ from fedbandit.coordinator.operator_changes.changes import Enrolment
 from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.privacy.budget import convert_to_nanoepsilon, convert_to_renewal_ms
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.files import limit_file_name, write_atomically, write_private_file
+from fedbandit.protocol.files import limit_file_name, link_file, write_atomically, write_private_file
 from fedbandit.protocol.limits import Seconds
-from fedbandit.protocol.store_config import PrivacyConfig, ReplicaUrl, StoreConfig, Token
+from fedbandit.protocol.store_config import (
+    OFFERS_FILE_NAME,
+    PrivacyConfig,
+    ReplicaUrl,
+    StoreConfig,
+    Token,
+    encode_offers_file,
+)
 from fedbandit.server.http import hash_token
 
 STORES_DIRECTORY_NAME = "stores"
@@ -64,14 +71,31 @@ def get_store_config_path(stores_directory: Path, store_id: str) -> Path:
 
 def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *, is_durable: bool = False) -> None:
     """Encoding TOML is slow, so what stores share is encoded once. Without `is_durable`, a crash can empty a file."""
-    shared_texts: dict[tuple[int, StoreConfig], bytes] = {}
+    write_file = write_atomically if is_durable else write_private_file
+    shared_texts: dict[StoreConfig, bytes] = {}
+    offers_paths: dict[int, Path] = {}
     for config in list(configs):  # The list keeps each catalogue alive, so that its `id` stays unique.
-        key = (id(config.catalogue), msgspec.structs.replace(config, store_id="", token="", catalogue=Catalogue()))
-        if key not in shared_texts:
-            fields = msgspec.to_builtins(config)
+        shared = msgspec.structs.replace(config, store_id="", token="", catalogue=Catalogue())
+        if shared not in shared_texts:
+            fields = msgspec.to_builtins(shared) | {"catalogue": {}}  # Version 0.3.0 requires the table.
             del fields["store_id"], fields["token"]
-            shared_texts[key] = msgspec.toml.encode(fields)
+            shared_texts[shared] = msgspec.toml.encode(fields)
         path = get_store_config_path(stores_directory, config.store_id)
         path.parent.mkdir(parents=True, exist_ok=True)
-        content = msgspec.toml.encode({"store_id": config.store_id, "token": config.token}) + shared_texts[key]
-        (write_atomically if is_durable else write_private_file)(path, content)
+        offers_path = path.with_name(OFFERS_FILE_NAME)
+        if not _link_offers_file(offers_paths.get(id(config.catalogue)), offers_path):
+            write_file(offers_path, encode_offers_file(config.catalogue))
+            offers_paths[id(config.catalogue)] = offers_path
+        identity = msgspec.toml.encode({"store_id": config.store_id, "token": config.token})
+        write_file(path, identity + shared_texts[shared])
+
+
+def _link_offers_file(source: Path | None, path: Path) -> bool:
+    """Stores with the same offers share one file. A file system can lack hard links, or limit their number."""
+    if source is None:
+        return False
+    try:
+        link_file(source, path)
+    except OSError:
+        return False
+    return True

@@ -31,9 +31,21 @@ def write_private_file(path: Path, content: bytes) -> None:
     _replace_file(path, content, 0o600, is_durable=False)
 
 
-def _replace_file(path: Path, content: bytes, mode: int, *, is_durable: bool) -> None:
+def link_file(source: Path, path: Path) -> None:
+    """Replace `path` with a hard link to `source`, which must be another file."""
+    temporary_path = _clear_temporary_path(path)
+    temporary_path.hardlink_to(source)
+    temporary_path.replace(path)
+
+
+def _clear_temporary_path(path: Path) -> Path:
     temporary_path = path.with_name(limit_file_name(f".{path.name}", ".tmp"))
     temporary_path.unlink(missing_ok=True)
+    return temporary_path
+
+
+def _replace_file(path: Path, content: bytes, mode: int, *, is_durable: bool) -> None:
+    temporary_path = _clear_temporary_path(path)
     descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
         with open(descriptor, "wb") as file:

@@ -1,12 +1,22 @@
-"""The file `store.toml`: all that a store needs, written at enrolment."""
+"""The file `store.toml`: all that a store needs, written at enrolment. The optional `offers.initial` lies beside it."""
 
+import logging
+import zlib
+from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, Identifier, Seconds
+from fedbandit.protocol.catalogue_formats import decode_catalogue
+from fedbandit.protocol.codec import decompress_bytes, encode_message, load_toml
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MAX_REPLY_BYTES, Identifier, Seconds
+
+logger = logging.getLogger(__name__)
+
+OFFERS_FILE_NAME = "offers.initial"
 
 MIN_EPSILON, MAX_EPSILON = 1e-3, 1e6
 MAX_RENEWAL_DAYS = 1e5
@@ -41,5 +51,24 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     """Polling keeps no connection open, which saves a replica memory, but takes up to ten minutes to learn of a recall
     and more bytes. Use it where connections are charged by time (journal/design/held-downloads.md)."""
     privacy: PrivacyConfig
-    catalogue: Catalogue
-    """Used until the first view arrives."""
+    catalogue: Catalogue = Catalogue()
+    """Used until the first view arrives. Without it, `read_store_config` takes that of `OFFERS_FILE_NAME`."""
+
+
+def read_store_config(path: Path) -> StoreConfig:
+    """A store starts also with a missing or damaged file of offers, because its first view replaces that."""
+    config, offers_path = load_toml(path, StoreConfig), path.with_name(OFFERS_FILE_NAME)
+    if config.catalogue.offers:
+        return config
+    try:
+        catalogue = decode_catalogue(decompress_bytes(offers_path.read_bytes(), MAX_REPLY_BYTES))
+    except FileNotFoundError:
+        return config
+    except (OSError, ProtocolError) as error:
+        logger.warning("ignoring %s, so the store has no offers before its first view: %s", offers_path, error)
+        return config
+    return msgspec.structs.replace(config, catalogue=catalogue)
+
+
+def encode_offers_file(catalogue: Catalogue) -> bytes:
+    return zlib.compress(encode_message(catalogue))

@@ -13,7 +13,7 @@ from fedbandit.client.offers.views import DecodedView, ReceivedCatalogue, Receiv
 from fedbandit.learning.view.model import FORMAT_VERSION as MODEL_FORMAT
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
-from fedbandit.protocol.codec import decompress_bytes
+from fedbandit.protocol.codec import decompress_bytes, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
 from fedbandit.protocol.offer_state import apply_offer_state
@@ -23,6 +23,7 @@ from fedbandit.protocol.view import (
     MIN_PART_BYTES,
     KnownSections,
     PatchPart,
+    Section,
     View,
     ViewVersion,
     compute_tag,
@@ -54,6 +55,10 @@ class ViewReceiver:
         if view is not None:
             self._catalogue, self._model = view.received_catalogue, view.received_model
             self.accept_view(view)
+        elif initial_catalogue.offers:  # As a base, they spare a chain's first contacts the whole catalogue.
+            self._catalogue = ReceivedCatalogue(
+                Section.from_bytes(encode_message(initial_catalogue)), initial_catalogue
+            )
 
     def build_known_sections(self, time_correction_number: int | None = None) -> KnownSections:
         return KnownSections(

@@ -1,0 +1,110 @@
+"""Stores expose a log that was rolled back, and cannot make an intact one look so."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedbandit import StoreClient
+from fedbandit.admin import recovery
+from fedbandit.admin.client import AdminClient
+from fedbandit.admin.deployment import CHANGES_FILE_NAME
+from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
+from fedbandit.coordinator.serving.witnesses import build_witness, derive_witness_key, find_rollback
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
+from fedbandit.protocol.view import KnownSections, ViewVersion
+from fedbandit.server.local_cluster import LocalCluster
+from tests.client.harness import FixedPlanner
+from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+from tests.coordinator.live import ReplicaClient, create_test_deployment
+from tests.waiting import wait_until
+
+KEY = derive_witness_key("cluster")
+PROGRESS = {
+    "of its increments": lambda coordinator: coordinator.exchange(seal_increment("a", 1)),
+    "ends at change": lambda coordinator: coordinator.apply_change(UpdateOffers(("tea",), is_paused=True)),
+    "epoch": lambda coordinator: coordinator.restore_backup(coordinator.create_backup()),
+}
+
+
+def take_witness(coordinator):
+    return build_witness(coordinator.state, coordinator.state.accounts["a"], KEY)
+
+
+@pytest.mark.parametrize("expected", PROGRESS)
+def test_witness_exposes_an_old_log_even_after_its_position_has_caught_up(expected):
+    current, old = InMemoryCoordinator(), InMemoryCoordinator()
+    PROGRESS[expected](current)
+    witness = take_witness(current)
+    for _ in range(10):
+        old.advance_time(1)
+    assert old.state.version.position > witness.version.position
+    assert expected in find_rollback(old.state, "a", witness, KEY)
+    assert find_rollback(current.state, "a", witness, KEY) is None
+
+
+def test_witness_exposes_a_shorter_log_only_in_its_own_epoch():
+    current, old = InMemoryCoordinator(), InMemoryCoordinator()
+    current.advance_time(1)
+    assert "position" in find_rollback(old.state, "a", take_witness(current), KEY)
+    old.restore_backup(old.create_backup())
+    assert find_rollback(old.state, "a", take_witness(current), KEY) is None
+
+
+def test_witness_of_another_store_or_cluster_proves_nothing():
+    coordinator = InMemoryCoordinator()
+    coordinator.exchange(seal_increment("a", 1))
+    assert find_rollback(coordinator.state, "b", take_witness(coordinator), KEY) is None
+    assert find_rollback(InMemoryCoordinator().state, "a", take_witness(coordinator), derive_witness_key("x")) is None
+
+
+def test_faulty_stores_cannot_stop_the_cluster(tmp_path):
+    deployment = create_test_deployment(tmp_path, store_count=4)
+    client = ReplicaClient(deployment)
+    claims = [
+        {"version": ViewVersion(1, 2**40)},
+        {"version": ViewVersion(9, 0)},
+        {"merged_count": 9},
+        {"change_count": 9},
+    ]
+    with LocalCluster(deployment.replica_config_paths):
+        for store_id, claim in zip(deployment.store_configs, claims, strict=True):
+            known = KnownSections(witness=replace(client.download(store_id).view.witness, **claim))
+            assert isinstance(client.download(store_id, known), ViewReply)
+
+
+def test_single_replica_on_an_old_copy_of_its_whole_disk_stops_until_a_forced_start(tmp_path):
+    def post_download():
+        with client.connect() as connection:
+            body = encode_message(ViewRequest("store-1", KnownSections()))
+            connection.request("POST", VIEW_PATH, body, client.get_headers("store-1"))
+            return connection.getresponse().read()
+
+    catalogue = Catalogue((Offer("apple", outcome_window_s=0.1),))
+    deployment = create_test_deployment(tmp_path / "chain", store_count=2, catalogue=catalogue)
+    config, directory = deployment.store_configs["store-0"], deployment.replica_config_paths[0].parent
+    admin, client = AdminClient(deployment.admin_config), ReplicaClient(deployment)
+    old_copy = shutil.copytree(directory, tmp_path / "old")
+    with (
+        LocalCluster(deployment.replica_config_paths) as cluster,
+        StoreClient(config, tmp_path / "state", planner=FixedPlanner(1)) as store,
+    ):
+        wait_until(lambda: store.select_offer() and store.get_status().acknowledged_sequence)
+    shutil.rmtree(directory)
+    old_copy.rename(directory)
+    with (
+        LocalCluster(deployment.replica_config_paths) as cluster,
+        StoreClient(config, tmp_path / "state", planner=FixedPlanner(1_000)) as store,
+    ):
+        wait_until(lambda: "force-start" in (store.get_status().last_error or ""))
+        assert b"store 'store-0' has seen" in post_download()
+        cluster.stop_replica(0)
+        recovery.force_start(cluster.configs[0], ChangeRecords(deployment.directory / CHANGES_FILE_NAME))
+        cluster.start_replica(0)
+        cluster.wait_until_ready()
+        store.request_sync()
+        wait_until(lambda: admin.get_status().merged_count >= store.get_status().acknowledged_sequence)
+        assert isinstance(client.download("store-1"), ViewReply)
