@@ -16,7 +16,9 @@ def test_every_recall_reaches_every_store(tmp_path, pytestconfig):
     subprocess.run([sys.executable, "-m", "benchmarks.propagation", *options], check=True, cwd=pytestconfig.rootpath)
     figures = json.loads((tmp_path / "out.json").read_text())
     assert figures["store_count"] == 20 and figures["p99_s"] is not None
-    assert figures["idle_bytes_per_store_day"] > 144 * figures["exchange_bytes"]["download"] > 0
+    sizes = figures["exchange_bytes"]
+    assert 1e6 > figures["idle_bytes_per_store_day"] > 144 * sizes["download"] + 3_000 * sizes["heartbeat"] > 400_000
+    assert 0 < figures["recall_bytes_per_store"] < 800
 
 
 def test_store_that_a_change_misses_is_infinitely_late():

@@ -46,6 +46,7 @@ def summarize_arrivals(result: WatchResult, changes: Sequence[Change], fault_s: 
         # From the first store that received a new model after the change.
         "model_p50_s": _compute_quantile(model_delays_s, 0.5),
         "model_p99_s": _compute_quantile(model_delays_s, 0.99),
+        "recall_bytes_per_store": result.event_counts["recall_bytes"] / max(1, result.event_counts["recall_count"]),
         "event_counts": dict(result.event_counts),
     }
     if fault_s is not None:

@@ -2,12 +2,16 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import time
+import zlib
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from benchmarks.storm.chain import Chain
 from benchmarks.storm.connection import encode_request
@@ -18,6 +22,8 @@ from fedbandit.client.sync.download_schedule import DownloadSchedule
 from fedbandit.client.sync.exchanger import HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
 from fedbandit.client.sync.failover import Failover
 from fedbandit.privacy.padding import find_next_slot_s
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
@@ -27,7 +33,7 @@ INTERVAL_JITTER = 0.3
 
 
 class StoreRecord(NamedTuple):
-    """Unix times. The first arrivals are those of the store's first view."""
+    """Unix times."""
 
     catalogue_arrivals_s: list[float]
     model_arrivals_s: list[float]
@@ -52,6 +58,11 @@ class WatchLoad:
     interval_s: float
     """What the learner would suggest."""
     can_hold: bool
+    is_model_early: bool = True
+
+    @functools.cached_property
+    def _initial_known(self) -> KnownSections:
+        return build_known_sections(self.chain.catalogue)
 
     async def run_share(self, index: int, share_count: int, start_s: float) -> WatchResult:
         result, random_source = WatchResult(), random.Random(f"{self.store_ids[0]} {index}")
@@ -70,7 +81,7 @@ class WatchLoad:
         link = Link(config.replica_urls, config.ca_certificate, random_source, counts)
         failover = Failover(config.replica_urls, random_source, clock_scale=1.0)
         schedule = DownloadSchedule(Clock(), 0.0, can_hold=self.can_hold)
-        known, version, failure_s, next_s = KnownSections(), ViewVersion(0, 0), None, first_s
+        known, version, failure_s, next_s = self._initial_known, ViewVersion(0, 0), None, first_s
         while True:
             if (delay_s := max(next_s, schedule.next_request_s) - time.time()) > KEEP_ALIVE_REAL_S:
                 link.close()
@@ -97,30 +108,44 @@ class WatchLoad:
             reply = decode_message(reply_body, ViewReply)
             if reply.view.version < version or reply.held_s > now_s - sent_s:
                 raise AssertionError(f"{store_id} got {reply.view.version} after {version}, held {reply.held_s} s")
-            previous, known, version = known, _record_sections(reply.view, known, record, now_s), reply.view.version
+            view, version = reply.view, reply.view.version
+            known = _record_sections(view, known, record, now_s)
+            if view.patch_part is not None:
+                counts["recall_count"] += 1
+                counts["recall_bytes"] += len(reply_body)
             if failure_s is not None:
                 record.outages.append((failure_s, now_s))
                 failure_s = None
-            if hold and known == previous and schedule.is_heartbeat(hold.timeout_s, sent_s):
+            if hold and not view.has_sections and reply.held_s < hold.timeout_s - 1:
                 schedule.record_unchanged_view(hold, sent_s)
-                continue
-            schedule.record_view(len(body) + len(reply_body), now_s)
-            if hold and known == previous:
-                schedule.record_unchanged_view(hold, sent_s)
-            interval_s = draw_interval_s(self.interval_s, random_source)
-            schedule.schedule_download(sent_s + reply.held_s, interval_s, is_model_early=True)
+            elif view.lacks_estimates:
+                schedule.record_recall(now_s)
+            else:
+                schedule.record_view(len(body) + len(reply_body), now_s)
+                interval_s = draw_interval_s(self.interval_s, random_source)
+                schedule.schedule_download(sent_s + reply.held_s, interval_s, is_model_early=self.is_model_early)
 
 
 def draw_interval_s(interval_s: float, random_source: random.Random) -> float:
     return interval_s * random_source.uniform(1 - INTERVAL_JITTER, 1 + INTERVAL_JITTER)
 
 
+def build_known_sections(catalogue: Catalogue) -> KnownSections:
+    return KnownSections(compute_tag(encode_message(catalogue)), catalogue_format=CATALOGUE_FORMAT, served_epoch=1)
+
+
 def _record_sections(view: View, known: KnownSections, record: StoreRecord, now_s: float) -> KnownSections:
-    if view.catalogue is not None:
+    if view.lacks_catalogue:
+        raise AssertionError(f"the recall in {view.version} takes more than one reply")
+    if view.patch_part is not None:
         record.catalogue_arrivals_s.append(now_s)
+        known = replace(known, catalogue_tag=_read_target_tag(view.patch_part.data))
     if view.estimates is not None:
         record.model_arrivals_s.append(now_s)
-    return KnownSections(
-        known.catalogue_tag if view.catalogue is None else compute_tag(view.catalogue),
-        known.estimates_tag if view.estimates is None else compute_tag(view.estimates),
-    )
+        known = replace(known, estimates_tag=compute_tag(view.estimates))
+    return replace(known, witness=known.witness if view.lacks_estimates else view.witness)
+
+
+@functools.cache
+def _read_target_tag(patch: bytes) -> bytes:
+    return decode_message(zlib.decompress(patch), list)[0]

@@ -9,9 +9,12 @@ from collections.abc import Callable
 
 from benchmarks.storm.tls import ClientHello, TlsSession
 from fedbandit.client.http.transport import create_tls_context
+from fedbandit.protocol.messages import HEARTBEAT, STREAMED_STATUS_BYTES
 
 _IP_BIND_ADDRESS_NO_PORT = 24
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
+_HEARTBEAT_CHUNKS = re.compile(rb"(?:1\r\n%s\r\n)*" % HEARTBEAT)
+_LAST_CHUNK = b"\r\n0\r\n\r\n"
 
 
 def encode_request(path: str, token: str, body: bytes) -> bytes:
@@ -76,10 +79,18 @@ class Connection:
         while b"\r\n\r\n" not in received:
             received += await self._receive()
         head, _, body = received.partition(b"\r\n\r\n")
-        body_length = int(_CONTENT_LENGTH.search(head)[1])
-        while len(body) < body_length:
+        if (length := _CONTENT_LENGTH.search(head)) is None:
+            return await self._read_stream(body)
+        while len(body) < int(length[1]):
             body += await self._receive()
         return int(head[9:12]), body
+
+    async def _read_stream(self, chunks: bytes) -> tuple[int, bytes]:
+        """Heartbeats, and then one chunk with the status and the body."""
+        while not chunks.endswith(_LAST_CHUNK):
+            chunks += await self._receive()
+        content = chunks[_HEARTBEAT_CHUNKS.match(chunks).end() :].partition(b"\r\n")[2].removesuffix(_LAST_CHUNK)
+        return int.from_bytes(content[:STREAMED_STATUS_BYTES]), content[STREAMED_STATUS_BYTES:]
 
     async def _receive(self) -> bytes:
         """Return the next application data, which can be empty."""

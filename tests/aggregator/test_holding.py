@@ -1,6 +1,7 @@
 """A masked upload is held for its cohort, and a held request is no load."""
 
 import asyncio
+import os
 import socket
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -8,6 +9,7 @@ from unittest.mock import Mock
 from fedbandit.coordinator.aggregation.holding import MAX_HELD_COUNT, HeldUploads
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.server.channel import Channel
+from fedbandit.server.core_link import LocalCoreLink
 from fedbandit.server.http import HELD_RESPONSE, Response
 from fedbandit.server.ingress import MAX_FORWARDED_COUNT, Ingress
 from tests.aggregator.harness import MASK, InMemoryAggregator, merge_pending
@@ -62,9 +64,10 @@ def test_holds_are_bounded_in_number_and_in_time():
 def test_worker_does_not_count_held_requests_as_queued():
     async def forward_and_hold():
         statuses, request_ids = asyncio.Queue(), asyncio.Queue()
-        ingress = Ingress({"/": lambda token_hash, body: body}, worker_count=1)
+        link = LocalCoreLink(os.getpid())
+        ingress = Ingress({"/": lambda token_hash, body: body}, link, worker_count=1)
         core = Channel(tuple[int, bytes], lambda message: request_ids.put_nowait(message[0]))
-        for channel, connection in zip((ingress.channel, core), socket.socketpair(), strict=True):
+        for channel, connection in zip((link.channel, core), socket.socketpair(), strict=True):
             await channel.connect(connection)
         protocol = Mock(["write_bytes"], write_bytes=lambda status, headers, body: statuses.put_nowait(status))
 
@@ -85,6 +88,6 @@ def test_worker_does_not_count_held_requests_as_queued():
         send_request("b")
         assert statuses.empty() and ingress.get_queue_share() < 0.01
         core.close()
-        await ingress.channel.closed.wait()
+        await link.channel.closed.wait()
 
     asyncio.run(asyncio.wait_for(forward_and_hold(), TIMEOUT_S))

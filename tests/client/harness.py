@@ -7,6 +7,7 @@ import signal
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 
+import msgspec
 import numpy as np
 
 from fedbandit import StoreClient
@@ -119,10 +120,10 @@ class Coordinator:
     def apply_change(self, change):
         apply_change(self.machine.state, change)
 
-    def answer_request(self, path, body):
+    def answer_request(self, path, body, held_s=0.0):
         time_ms, logged_time = round((self.clock.true_s + self.clock_error_s) * 1000), self.machine.state.logged_time
         self.apply_command(Tick("replica", 1, time_ms, time_correction_number=logged_time.correction_number))
-        request = PARSERS[path](hash_token(TOKEN), body)
+        request = msgspec.structs.replace(PARSERS[path](hash_token(TOKEN), body), held_s=held_s)
         if answer_request(self.machine.state, request) is None:
             self.apply_command(request.command)
         response = answer_request(self.machine.state, request)

@@ -11,9 +11,10 @@ from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.storage.database import Database
 from fedbandit.client.sync import download_schedule
 from fedbandit.client.sync.exchanger import HOLD_GRACE_REAL_S
-from fedbandit.coordinator.operator_changes.changes import UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
 from fedbandit.learning.store.downloads import DOWNLOAD_BURST, MAX_DOWNLOADS_PER_DAY
 from fedbandit.learning.store.planner import StorePlanner
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
@@ -196,7 +197,39 @@ def test_hold_shrinks_to_an_idle_timeout(store):
 def test_one_lost_hold_does_not_shrink_the_next(store):
     store.link.idle_timeout_s = 15
     store.run_for(30)
-    assert [hold.timeout_s for hold in list_holds(store) if hold] == [download_schedule.MAX_HOLD_LIMIT_REAL_S] * 2
+    expected = [(599, download_schedule.HEARTBEAT_INTERVAL_REAL_S)] * 2
+    assert [(hold.timeout_s, hold.heartbeat_s) for hold in list_holds(store) if hold] == expected
+
+
+def test_store_behind_a_proxy_that_buffers_heartbeats_uses_short_holds(store):
+    store.link.is_buffering = True
+    store.run_for(90)
+    close_count = len(store.link.close_times_s)
+    store.run_for(1_200)
+    assert len(store.link.close_times_s) == close_count and not any(hold.heartbeat_s for hold in list_holds(store)[-9:])
+    pause_bread(store)
+    store.run_for(2)
+    assert not is_bread_active(store)
+
+
+def test_notice_recalls_at_once_and_needs_no_download(store):
+    store.link.sends_notices, version, request_count = True, store.status.view_version, len(store.link.exchanges)
+    pause_bread(store)
+    store.run_for(1)
+    assert not is_bread_active(store)
+    store.run_for(100)
+    assert len(store.link.exchanges) == request_count + 1 and store.status.view_version == version
+    store.run_for(INTERVAL_S)
+    store.restart_after_crash()
+    assert store.status.view_version > version and not is_bread_active(store)
+
+
+def test_notice_that_also_adds_an_offer_is_followed_by_its_view(store):
+    store.link.sends_notices = True
+    store.coordinator.apply_change(UpsertOffers((Offer("bread", is_paused=True), Offer("dates"))))
+    store.run_for(3)
+    assert {offer.offer_id for offer in store.client.get_ranking()} == {"apple", "cheese", "dates"}
+    assert all(list_holds(store)[1:]) and store.status.last_error is None
 
 
 @pytest.mark.parametrize("start_s", range(0, 25, 4))

@@ -99,6 +99,7 @@ def test_recall_in_a_large_catalogue_takes_under_1_kb_and_no_model(tmp_path, mon
 @pytest.mark.parametrize("seed", range(6))
 def test_store_converges_through_lost_replies_changes_and_evictions(tmp_path, monkeypatch, seed):
     source, store = random.Random(seed), create_store(tmp_path)
+    store.link.sends_notices = seed % 2 == 1
     record_sizes(store, max_bytes=source.choice([3_000, 20_000, 100_000]))
     for index in range(12):
         offer_ids = [offer.offer_id for offer in store.coordinator.machine.state.catalogue.offers]

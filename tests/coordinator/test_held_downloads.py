@@ -6,7 +6,9 @@ import pytest
 
 from fedbandit import StoreClient
 from fedbandit.admin.client import AdminClient
-from fedbandit.coordinator.operator_changes.changes import UpdateOffers
+from fedbandit.client.http.transport import HEARTBEAT_REPLY, HttpsTransport
+from fedbandit.coordinator.operator_changes.changes import SetHoldout, SetStoreToken, UpdateOffers
+from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import MAX_HOLD_S
 from fedbandit.protocol.messages import VIEW_PATH, Hold, UploadReply, ViewReply, ViewRequest
@@ -65,6 +67,47 @@ def test_hold_ends_at_its_timeout_or_when_estimates_are_due(deployment, hold):
         reply = read_reply(connection)
     assert reply.view.catalogue is None and (reply.view.estimates is None) == (hold.estimates_delay_s == MAX_HOLD_S)
     assert reply.held_s > 1.9
+
+
+@contextlib.contextmanager
+def hold_with_heartbeats(deployment, store_id):
+    """Yield a function that waits for the reply, once a heartbeat has arrived."""
+
+    def poll_reply():
+        return transport.poll_reply(30, lambda: None)
+
+    config, view = deployment.store_configs[store_id], ReplicaClient(deployment).download(store_id).view
+    known = KnownSections(compute_tag(view.catalogue), catalogue_format=CATALOGUE_FORMAT, served_epoch=1)
+    body = encode_message(ViewRequest(store_id, known, hold=Hold(MAX_HOLD_S, MAX_HOLD_S, heartbeat_s=1)))
+    with contextlib.closing(HttpsTransport(config)) as transport:
+        transport.send_request(config.replica_urls[0], VIEW_PATH, body, 30, lambda: None)
+        assert wait_until(poll_reply) == HEARTBEAT_REPLY
+        yield lambda: wait_until(lambda: (reply := poll_reply()) != HEARTBEAT_REPLY and reply)
+
+
+def test_stores_of_a_segment_share_one_notice_of_a_recall(deployment):
+    pause_offer(deployment, False)
+    with hold_with_heartbeats(deployment, "store-4") as first, hold_with_heartbeats(deployment, "store-6") as second:
+        pause_offer(deployment)
+        replies = [first(), second()]
+    notices = [decode_message(body, ViewReply) for _, body in replies]
+    assert notices[0].view == notices[1].view and notices[0].view.patch_part and notices[0].ledger is None
+    assert all(status == 200 and len(body) < 200 for status, body in replies) and notices[0].held_s > notices[1].held_s
+
+
+def test_revoked_token_ends_its_hold_and_no_other(deployment):
+    pause_offer(deployment, False)
+    with hold_with_heartbeats(deployment, "store-5") as revoked, hold_with_heartbeats(deployment, "store-7") as other:
+        AdminClient(deployment.admin_config).submit_change(SetStoreToken("store-5", None))
+        assert revoked()[0] == 401
+        pause_offer(deployment)
+        assert decode_message(other()[1], ViewReply).view.patch_part
+
+
+def test_store_that_joins_the_holdout_gets_its_own_catalogue(deployment):
+    with hold_with_heartbeats(deployment, "store-8") as wait_for_reply:
+        AdminClient(deployment.admin_config).submit_change(SetHoldout(("store-8",)))
+        assert decode_message(wait_for_reply()[1], ViewReply).ledger is not None
 
 
 def test_abandoned_holds_do_not_exhaust_the_token_limit(deployment):

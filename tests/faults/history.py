@@ -28,7 +28,7 @@ from fedbandit.protocol.messages import (
     ViewRequest,
 )
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import ViewVersion
+from fedbandit.protocol.view import View, ViewVersion
 from tests.faults import events
 
 MESSAGE_TYPES = {
@@ -39,12 +39,19 @@ MESSAGE_TYPES = {
 }
 
 
+class Notice(msgspec.Struct, frozen=True):
+    """A `ViewReply` without a ledger, which says nothing about increments."""
+
+    view: View
+    held_s: float
+
+
 @dataclass(slots=True)
 class Exchange:
     header: events.FileHeader
     sent: events.RequestSent
     request: ViewRequest | ReserveRequest | UploadRequest
-    reply: ViewReply | Grant | UploadReply | Refusal | None = None
+    reply: ViewReply | Notice | Grant | UploadReply | Refusal | None = None
     received_s: float = float("inf")
     returned: events.CallReturned | None = None
     bare_status: int | None = None
@@ -57,14 +64,14 @@ class Exchange:
     @property
     def version(self) -> ViewVersion | None:
         """The version of the state that produced the reply, if the reply names it."""
-        if isinstance(self.reply, ViewReply | UploadReply):
+        if isinstance(self.reply, ViewReply | Notice | UploadReply):
             return self.reply.view.version
         return self.reply and self.reply.version
 
     @property
     def held_s(self) -> float:
         """For how long after the request the reply claims to be current."""
-        return self.reply.held_s if isinstance(self.reply, ViewReply) else 0.0
+        return self.reply.held_s if isinstance(self.reply, ViewReply | Notice) else 0.0
 
     @property
     def refusal_code(self) -> RefusalCode | None:
@@ -130,6 +137,8 @@ class History:
                     exchange = exchanges[event.exchange_id]
                     reply_type = MESSAGE_TYPES[exchange.sent.path][1] if event.status == 200 else Refusal
                     exchange.reply, exchange.received_s = decode_message(event.body, reply_type), event.time_s
+                    if reply_type is ViewReply and exchange.reply.ledger is None:
+                        exchange.reply = Notice(exchange.reply.view, exchange.reply.held_s)
                 case events.CallReturned():
                     exchanges[event.exchange_id].returned = event
                 case events.DecisionMade():

@@ -12,7 +12,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from fedbandit.client.http.transport import HttpsTransport, TransportError
+from fedbandit.client.http.transport import HEARTBEAT_REPLY, HttpsTransport, TransportError
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, VIEW_PATH, ViewReply
 from fedbandit.protocol.store_config import StoreConfig
@@ -82,6 +82,8 @@ class FaultyTransport:
         with self._close_on_error():
             if (received := self._transport.poll_reply(timeout_s, on_wait)) is None:
                 return None
+            if received == HEARTBEAT_REPLY:
+                return None if self._draw_faults() & (LinkFault.DOWN | LinkFault.LOST_REPLIES) else received
             reply = self._inject_reply_faults(self._held_exchange_id, VIEW_PATH, received, self._draw_faults(), on_wait)
         held_s = decode_message(reply[1], ViewReply).held_s if reply[0] == 200 else 0.0
         self._recorder.record_return(self._held_exchange_id, reply[0], held_s)

@@ -41,9 +41,8 @@ from fedbandit.learning.store.planner import StorePlanner
 from fedbandit.privacy.noise import NoisePool, Sampler
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
-from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import ConfigurationError, ProtocolError, StorageError
-from fedbandit.protocol.store_config import StoreConfig
+from fedbandit.protocol.store_config import StoreConfig, read_store_config
 from fedbandit.protocol.view import ViewVersion
 
 logger = logging.getLogger(__name__)
@@ -374,5 +373,5 @@ def _describe_stack(thread: threading.Thread) -> str:
 
 def load_store_config(config_path: Path) -> tuple[StoreConfig, Path]:
     """Return the configuration and its state directory."""
-    config = load_toml(config_path, StoreConfig)
+    config = read_store_config(config_path)
     return config, config_path.absolute().parent / config.state_directory

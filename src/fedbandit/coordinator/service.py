@@ -20,7 +20,7 @@ from fedbandit.coordinator.operator_changes.changes import ChangeReply
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror
 from fedbandit.coordinator.serving import store_api
 from fedbandit.coordinator.serving.clock_reporter import ClockReporter
-from fedbandit.coordinator.serving.held_downloads import HeldDownloads
+from fedbandit.coordinator.serving.held_downloads import HoldReporter, issue_ticket
 from fedbandit.coordinator.serving.store_api import (
     StoreRequest,
     answer_request,
@@ -38,19 +38,19 @@ from fedbandit.protocol.messages import PENDING_HOLD_S
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import ReplicaConfig
-from fedbandit.server.http import HELD_RESPONSE, UNAVAILABLE, Respond, Response, encode_refusal
+from fedbandit.server.hold_messages import HoldQuery
+from fedbandit.server.http import HELD_RESPONSE, Respond, Response, encode_refusal
 from fedbandit.server.replica_status import ReplicaStatus, StatusReporter
 from fedbandit.server.routes import Routes
 
 logger = logging.getLogger(__name__)
 
-UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
 ROLLBACK_RETRY_AFTER_S = 5.0
 
 
 class Coordinator:
     parsers_name = f"{store_api.__name__}:PARSERS"
-    request_type: Any = StoreRequest
+    request_type: Any = StoreRequest | HoldQuery
 
     def __init__(
         self, config: ReplicaConfig, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, routes: Routes[Any]
@@ -65,7 +65,7 @@ class Coordinator:
         self._machine = group_commit.replicated.machine
         self._witness_key = derive_witness_key(config.replication.cluster_id)
         self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
-        self.held_downloads = HeldDownloads(group_commit, self.handle_request, config.get_max_held_count())
+        self._hold_reporter = HoldReporter(group_commit, self._find_refusal, self._witness_key)
         self._clock_reporter = ClockReporter(
             group_commit, clock, config.name, len(config.replication.members), config.max_downtime_days
         )
@@ -95,7 +95,7 @@ class Coordinator:
             tasks.create_task(self._settings_mirror.run())
             tasks.create_task(self._clock_reporter.run())
             tasks.create_task(self._held_uploads.run())
-            tasks.create_task(self.held_downloads.run())
+            tasks.create_task(self._hold_reporter.run())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
@@ -111,10 +111,14 @@ class Coordinator:
         reply = build_change_reply(self.state, command)
         return replace(reply, is_mirrored=await self._settings_mirror.wait_for_majority())
 
-    def handle_request(self, request: StoreRequest, respond: Respond) -> None:
+    def handle_request(self, request: StoreRequest | HoldQuery, respond: Respond) -> None:
         if not self.is_ready:
             respond(self._build_unavailable_response())
             return
+        if type(request) is HoldQuery:
+            self._hold_reporter.add_query(request, respond)
+            return
+        assert type(request) is StoreRequest
         # A command could hide the rollback that the witness shows, so it waits for a quorum read.
         is_write = type(check_request(self._machine.state, request)) is Account and not self._find_rollback(request)
         callback = functools.partial(self._finish_request, request, respond)
@@ -131,45 +135,52 @@ class Coordinator:
         elif type(command) is Merge and command.envelope and self._held_uploads.can_hold(command.digest):
             respond(HELD_RESPONSE)
             self._held_uploads.hold_upload(command.digest, functools.partial(self._answer_request, request, respond))
-        elif request.hold is None or not self.held_downloads.hold_download(request, respond):
-            self._answer_request(request, respond)
+        elif request.hold is not None and (ticket := issue_ticket(self._machine.state, request)):
+            self._record_store_report(request, is_served=True)
+            respond(ticket)
         else:
-            self._record_store_report(request)
+            self._answer_request(request, respond)
 
     def _find_rollback(self, request: StoreRequest) -> str | None:
-        if request.known is None or (witness := request.known.witness) is None:
+        if request.known is None:
             return None
-        return find_rollback(self._machine.state, request.store_id, witness, self._witness_key)
+        for store_id, witness in ((request.store_id, request.known.witness), ("", request.known.notice_witness)):
+            if witness and (evidence := find_rollback(self._machine.state, store_id, witness, self._witness_key)):
+                return evidence
+        return None
+
+    def _find_refusal(self) -> Response | None:
+        return None if self.is_ready else self._build_unavailable_response()
 
     def _build_unavailable_response(self) -> Response:
         if self.group_commit.has_state and (message := describe_rollback(self._machine.state)):
             return encode_refusal(Refusal(RefusalCode.UNAVAILABLE, message, ROLLBACK_RETRY_AFTER_S))
-        return UNAVAILABLE_RESPONSE
+        return store_api.UNAVAILABLE_RESPONSE
 
-    def _record_store_report(self, request: StoreRequest) -> None:
+    def _record_store_report(self, request: StoreRequest, *, is_served: bool) -> None:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""
-        state, known = self._machine.state, request.known
-        if known is not None and (account := authenticate_store(state, request.store_id, request.token_hash)):
-            is_current = known.catalogue_tag == store_api.get_catalogue(state, account, known).tag
-            tag = state.get_store_catalogue(account).tag if is_current else b""
-            self._clock_reporter.catalogue_tags[account.store_id] = tag
-            if request.is_budget_exhausted is not None:
-                self._clock_reporter.exhaustion_flags[account.store_id] = request.is_budget_exhausted
+        state, known, reporter = self._machine.state, request.known, self._clock_reporter
+        if known is None or (account := authenticate_store(state, request.store_id, request.token_hash)) is None:
+            return
+        store_id, version = account.store_id, request.client_version
+        is_current = known.catalogue_tag == store_api.get_catalogue(state, account, known).tag
+        reporter.catalogue_tags[store_id] = state.get_store_catalogue(account).tag if is_current else b""
+        if request.is_budget_exhausted is not None:
+            reporter.exhaustion_flags[store_id] = request.is_budget_exhausted
+        if not is_served:
+            return
+        if version is not None and version != state.get_client_version(store_id):
+            reporter.new_client_versions[store_id] = version
+        if request.own_budget is not None and request.own_budget != state.get_own_budget(store_id):
+            reporter.new_own_budgets[store_id] = request.own_budget
+        reporter.contacted_store_ids.add(store_id)
+        if account.previous_token_hash is not None and request.token_hash == account.token_hash:
+            reporter.first_used_tokens[store_id] = request.token_hash
 
     def _answer_request(self, request: StoreRequest, respond: Respond) -> None:
-        state, store_id, version = self._machine.state, request.store_id, request.client_version
-        response = answer_request(state, request, self._witness_key)
+        response = answer_request(self._machine.state, request, self._witness_key)
         if response is None:  # The state had been stale when the request arrived.
             self.group_commit.enqueue(request.command, functools.partial(self._finish_request, request, respond))
             return
-        self._record_store_report(request)
-        if response.status == 200 and request.known is not None:
-            account = state.accounts[store_id]
-            if version is not None and version != state.get_client_version(store_id):
-                self._clock_reporter.new_client_versions[store_id] = version
-            if request.own_budget is not None and request.own_budget != state.get_own_budget(store_id):
-                self._clock_reporter.new_own_budgets[store_id] = request.own_budget
-            self._clock_reporter.contacted_store_ids.add(account.store_id)
-            if account.previous_token_hash is not None and request.token_hash == account.token_hash:
-                self._clock_reporter.first_used_tokens[store_id] = request.token_hash
+        self._record_store_report(request, is_served=response.status == 200)
         respond(response)

@@ -32,6 +32,10 @@ PATH_PREFIX = "/v4/"
 PREVIOUS_PATH_PREFIX = "/v3/"
 """Of version 0.3.0. Its messages lack the appended fields, whose defaults say what it can decode."""
 
+HEARTBEAT = b"\xc0"
+"""Bytes of this value can start the body of a held download. The reply's status and then its body follow them."""
+STREAMED_STATUS_BYTES = 2
+
 PENDING_HOLD_S = 4.0
 """A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""
 
@@ -74,6 +78,8 @@ class Hold(Message, frozen=True):
     timeout_s: HoldSeconds
     estimates_delay_s: HoldSeconds
     """Until then, only a new catalogue ends the hold."""
+    heartbeat_s: HoldSeconds = 0
+    """Unless it is 0, a `HEARTBEAT` follows a quorum read at least this often."""
 
 
 class ViewRequest(Message, frozen=True):
@@ -88,7 +94,8 @@ class ViewRequest(Message, frozen=True):
 
 class ViewReply(Message, frozen=True):
     view: View
-    ledger: Ledger
+    ledger: Ledger | None
+    """None in a notice: a recall that all stores of a segment share. Its view is incomplete, and has no checksum."""
     held_s: Seconds = 0.0
     """The view includes everything that committed until this many real seconds after the request arrived."""
 

@@ -124,7 +124,9 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time_correction_number: Count | None = None
     """Of its view. None if it ignores corrections."""
     witness: Witness | None = None
-    """Of the newest reply."""
+    """Of the newest reply that was for this store alone."""
+    notice_witness: Witness | None = None
+    """Of a notice since then."""
 
 
 def compute_tag(encoded_section: bytes) -> bytes:

@@ -12,8 +12,7 @@ from msgspec.structs import replace
 from fedbandit.protocol.aggregation import AggregatorConnection
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.host_tuning import raise_file_limit
-from fedbandit.protocol.limits import MAX_STORE_COUNT, Seconds
+from fedbandit.protocol.limits import Seconds
 from fedbandit.replication.configuration import Port, ReplicationConfiguration, format_address
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Log
@@ -23,7 +22,6 @@ from fedbandit.server.https import Listener
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
 DEFAULT_MAX_DOWNTIME_DAYS = 7.0
 MAX_DEFAULT_WORKER_COUNT = 4
-HELD_DESCRIPTOR_SHARE = 0.75
 LOG_REQUESTS_PER_ROUND = 1.25
 """A round of group commit fails after this many request timeouts of the log."""
 
@@ -85,12 +83,6 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
     def get_worker_count(self) -> int:
         return self.worker_count or max(1, min(len(os.sched_getaffinity(0)) - 1, MAX_DEFAULT_WORKER_COUNT))
-
-    def get_max_held_count(self) -> int:
-        """Return how many downloads the replica holds at most, so that its workers have descriptors for uploads."""
-        file_limit = raise_file_limit()
-        connection_limit = file_limit // self.listener.descriptors_per_connection
-        return int(self.get_worker_count() * min(connection_limit, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE)
 
 
 def load_replica_config(path: Path) -> ReplicaConfig:

@@ -20,6 +20,7 @@ from fedbandit.server import ingress
 from fedbandit.server.channel import Channel
 from fedbandit.server.children import run_child
 from fedbandit.server.config import ReplicaConfig, load_replica_config
+from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.https import wait_for_listener
 from fedbandit.server.overload import reduce_garbage_collection
@@ -130,5 +131,6 @@ class _WorkerConnection:
         self._respond(request_id, await dispatch_request(self._routes, self._service, request))
 
     def _respond(self, request_id: int, response: Response) -> None:
-        self._service.response_counts[response.status] += 1
+        if response.status != TICKET_STATUS:
+            self._service.response_counts[response.status] += 1
         self.channel.send((request_id, response))

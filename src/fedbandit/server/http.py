@@ -37,7 +37,7 @@ class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 HELD_RESPONSE = Response(102)
-"""Precedes the response to a request that the core holds on purpose. The worker stops counting it as load."""
+"""Precedes the response to an upload that the core holds on purpose. The worker stops counting it as load."""
 
 
 class ErrorBody(msgspec.Struct, frozen=True):

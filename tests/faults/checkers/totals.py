@@ -40,7 +40,8 @@ def collect_views(history: History) -> dict[str, list[tuple[ViewVersion, Complet
     """Return each segment's distinct views in the order of their versions. A snapshot's totals count as a view."""
     views = defaultdict(dict)
     for exchange, view in complete_views(history):
-        views[history.stores[exchange.store_id].segment].setdefault(exchange.version, view)
+        if "checksum" not in view.lacking_sections:
+            views[history.stores[exchange.store_id].segment].setdefault(exchange.version, view)
     pairs = {segment: list(views[segment].items()) for segment in views}
     for event in history.get_events(events.StateRead):
         state = decode_state(event.snapshot)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, fields
 from fedbandit.protocol.messages import UploadReply, ViewReply
 from fedbandit.protocol.patches import apply_patch
 from fedbandit.protocol.view import Checksum, ViewVersion, compute_tag
-from tests.faults.history import Exchange, History, group_by
+from tests.faults.history import Exchange, History, Notice, group_by
 
 MAX_TIME_LEAD_S = 5.0
 """In real seconds: the clock error between machines plus the delay of a tick."""
@@ -29,7 +29,7 @@ class CompleteView:
 
 
 def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
-    exchanges = history.get_exchanges(ViewReply | UploadReply)
+    exchanges = history.get_exchanges(ViewReply | Notice | UploadReply)
     views = [exchange.reply.view for exchange in exchanges]
     sections = {section for view in views for section in (view.catalogue, view.estimates) if section is not None}
     sections_by_tag, patches = {compute_tag(section): section for section in sections}, defaultdict(bytearray)
@@ -43,10 +43,11 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
                 sections_by_tag[compute_tag(catalogue)] = catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
         has_precursor, hold = bool(part or view.offer_state), getattr(exchange.request, "hold", None)
-        is_deferred = hold and hold.estimates_delay_s > hold.timeout_s and not view.has_sections
+        is_deferred = hold and hold.estimates_delay_s > min(hold.timeout_s, exchange.held_s) and not view.has_sections
         is_lacking = {
             "catalogue": has_precursor and view.lacks_catalogue,
             "estimates": is_deferred or (has_precursor and view.lacks_estimates),
+            "checksum": isinstance(exchange.reply, Notice),
         }
         lacking = frozenset(filter(is_lacking.get, is_lacking))
         yield exchange, CompleteView(view.time_s, catalogue, estimates, view.checksum, view.disputed_lag_s, lacking)
@@ -116,7 +117,7 @@ def check_one_version_has_one_view(history: History) -> Iterator[str]:
 
 def check_coordinator_time(history: History) -> Iterator[str]:
     """Within an epoch the logged time never decreases, and one wrong replica clock never moves it ahead."""
-    exchanges = sorted(history.get_exchanges(ViewReply | UploadReply), key=lambda exchange: exchange.version)
+    exchanges = sorted(history.get_exchanges(ViewReply | Notice | UploadReply), key=lambda exchange: exchange.version)
     for exchange in exchanges:
         if exchange.reply.view.time_s > history.to_campaign_time_s(exchange.received_s + MAX_TIME_LEAD_S):
             lead_s = exchange.reply.view.time_s - history.to_campaign_time_s(exchange.received_s)

@@ -68,6 +68,11 @@ class HttpsConnection:
         )
         self.reply_start, self._steps = None, self._run_request(head.encode("ascii") + body, address_timeout_s)
 
+    def wait_for_more(self) -> None:
+        """Set `reply_start` to None until more bytes have arrived. It then has all of them."""
+        assert self.socket is not None and self.reply_start is not None
+        self._steps, self.reply_start = self._extend_reply(self.socket, self.reply_start), None
+
     def advance_request(self) -> Iterator[Progress]:
         """Do what is possible without waiting. Raises `OSError` or `ValueError`."""
         while (progress := next(self._steps, None)) is not None:
@@ -87,6 +92,11 @@ class HttpsConnection:
         yield from self._send_bytes(connection, request)
         yield Progress(Stage.WAITING)
         self.reply_start = yield from self._receive_record(connection)
+
+    def _extend_reply(self, connection: socket.socket, received: bytes) -> Steps[None]:
+        if not (record := (yield from self._receive_record(connection))):
+            raise ConnectionResetError("the connection closed during a held download")
+        self.reply_start = received + record
 
     def _receive_record(self, connection: socket.socket) -> Steps[bytes]:
         """TLS delivers only whole records, which take seconds on a slow link. Their segments count as progress."""

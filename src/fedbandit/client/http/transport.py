@@ -9,6 +9,7 @@ import functools
 import http.client
 import io
 import random
+import re
 import select
 import socket
 import ssl
@@ -18,12 +19,12 @@ from contextlib import closing, contextmanager
 from typing import Any, Protocol, cast, runtime_checkable
 
 from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
-from fedbandit.client.http.https_connection import HttpsConnection
+from fedbandit.client.http.https_connection import RECEIVE_BYTES, HttpsConnection
 from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
-from fedbandit.protocol.messages import UPLOAD_PATH
+from fedbandit.protocol.messages import HEARTBEAT, STREAMED_STATUS_BYTES, UPLOAD_PATH
 from fedbandit.protocol.store_config import StoreConfig
 
 POLL_INTERVAL_S = 0.1
@@ -31,6 +32,14 @@ RESOLUTION_POLL_INTERVAL_S = 0.005
 MIN_BYTES_PER_S = 2_000
 """A reply fails if it is slower than this on average, after `REPLY_TIMEOUT_COUNT` timeouts for retransmissions."""
 REPLY_TIMEOUT_COUNT = 5
+HEARTBEAT_REPLY = (102, b"")
+"""The request is still held."""
+_HEARTBEATS_PATTERN = re.compile(
+    rb"HTTP/1\.1 200 [^\r]*\r\n(?=(?:[^\r]+\r\n)*transfer-encoding: *chunked\r\n)(?:[^\r]+\r\n)*\r\n"
+    rb"(?:[0-9a-f]+\r\n%s+\r\n)*" % HEARTBEAT,
+    re.IGNORECASE,
+)
+"""The start of a chunked response that has only heartbeats so far."""
 _UNAVAILABLE_STATUS_LINE = b"HTTP/1.1 503"
 
 
@@ -62,7 +71,7 @@ class HoldingTransport(Transport, Protocol):
         """Like `post`, but return once the request is sent."""
 
     def poll_reply(self, timeout_s: float, on_wait: Callable[[], int | None]) -> tuple[int, bytes] | None:
-        """Return None at once if the reply has not started. Raises `TransportError`."""
+        """Return None at once if nothing has arrived, or `HEARTBEAT_REPLY`. Raises `TransportError`."""
 
     def get_descriptor(self) -> int:
         """Return the file descriptor that becomes readable when the reply to `send_request` may have started."""
@@ -116,7 +125,12 @@ class HttpsTransport:
         assert connection is not None
         with self._close_on_error():
             list(connection.advance_request())
-            return None if connection.reply_start is None else self._read_reply(connection, timeout_s, on_wait)
+            if connection.reply_start is None:
+                return None
+            if _HEARTBEATS_PATTERN.fullmatch(connection.reply_start) and len(connection.reply_start) < RECEIVE_BYTES:
+                connection.wait_for_more()
+                return HEARTBEAT_REPLY
+            return _remove_heartbeats(*self._read_reply(connection, timeout_s, on_wait))
 
     def get_descriptor(self) -> int:
         assert self._connection is not None and self._connection.socket is not None
@@ -195,6 +209,13 @@ class HttpsTransport:
         if response.will_close:
             self.close()
         return response.status, body
+
+
+def _remove_heartbeats(status: int, body: bytes) -> tuple[int, bytes]:
+    if not body.startswith(HEARTBEAT):
+        return status, body
+    content = body.lstrip(HEARTBEAT)
+    return int.from_bytes(content[:STREAMED_STATUS_BYTES]), content[STREAMED_STATUS_BYTES:]
 
 
 def _advance_attempts(request: HedgedRequest[HttpsConnection], *, waits_for_reply: bool) -> HttpsConnection | None:

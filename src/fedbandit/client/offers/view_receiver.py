@@ -26,6 +26,7 @@ from fedbandit.protocol.view import (
     Section,
     View,
     ViewVersion,
+    Witness,
     compute_tag,
 )
 
@@ -45,6 +46,7 @@ class ViewReceiver:
         """The total size of what it has decompressed or patched, which a reply's size does not bound."""
         self._version = ViewVersion(0, 0) if view is None else view.version
         self._witness = None if view is None else view.witness
+        self._notice_witness: Witness | None = None
         self._catalogue: ReceivedCatalogue | None = None
         self._model: ReceivedModel | None = None
         self._served, self._served_epoch = initial_catalogue, 0
@@ -74,6 +76,7 @@ class ViewReceiver:
             awaits_estimates=self._awaits_estimates,
             time_correction_number=time_correction_number,
             witness=self._witness,
+            notice_witness=self._notice_witness,
         )
 
     def accept_view(self, view: DecodedView) -> None:
@@ -81,15 +84,20 @@ class ViewReceiver:
         self._served, self._served_epoch = view.catalogue, view.version.epoch
         self._max_part_bytes = min(2 * self._max_part_bytes, MAX_PART_BYTES)
 
+    def postpone_estimates(self) -> None:
+        """Record that the store does not need the model before its next download is due."""
+        self._awaits_estimates = False
+
     def record_lost_reply(self) -> None:
         """The link may end every connection before a reply of that size has arrived."""
         self._max_part_bytes, self._awaits_estimates = max(self._max_part_bytes // 2, MIN_PART_BYTES), False
 
-    def receive_view(self, view: View, confirmed_s: float) -> Reception:
+    def receive_view(self, view: View, confirmed_s: float, *, is_notice: bool = False) -> Reception:
         """Raises `ProtocolError`."""
         if view.version < self._version:
             raise ProtocolError(f"the reply's {view.version} is older than {self._version}")
-        self._version, self._witness = view.version, view.witness or self._witness
+        self._version, self._notice_witness = view.version, view.witness if is_notice else None
+        self._witness = self._witness if is_notice else view.witness
         if view.offer_state is not None:
             self._allowed = apply_offer_state(self._served, self._decompress_section(view.offer_state))
             self._offer_state_tag = compute_tag(view.offer_state)

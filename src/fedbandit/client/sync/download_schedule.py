@@ -3,13 +3,15 @@
 Invariant: a store that holds gets a view when its download is due at the latest, and never within `min_interval_s`
 of the last.
 
-Only a reply shows that a replica and the link work, so a long wait consists of several holds. All but the last are
-heartbeats: a reply without a new section is not a download, and changes no state.
+Only a heartbeat shows that a replica and the link work. Normally it is one byte within a long hold. Behind a proxy that
+buffers those, a long wait consists of several short holds. A reply that ends one of those without a new section is a
+heartbeat too: it is not a download, and changes no state.
 """
 
 import math
 
 from fedbandit.protocol.clock import DAY_S, Clock
+from fedbandit.protocol.limits import MAX_HOLD_S
 from fedbandit.protocol.messages import Hold
 
 MIN_HOLD_REAL_S = 2.0
@@ -24,6 +26,10 @@ LAUNCH_INTERVAL_S = 300.0
 MIN_HOLD_LIMIT_REAL_S = 10.0
 MAX_HOLD_LIMIT_REAL_S = 20.0
 """With the grace period and the next request, a recall bypasses a hung replica within 30 s."""
+HEARTBEAT_INTERVAL_REAL_S = 24
+"""Likewise. A heartbeat and its acknowledgement take 132 bytes, which makes 0.48 MB a day."""
+SHORT_HOLD_COUNT = 180
+"""So many short holds at the longest limit, which take an hour, precede another attempt at a long one."""
 HOLD_LIMIT_GROWTH = 1.02
 RECALL_POLL_INTERVAL_REAL_S = 15.0
 DISPLACED_HOLD_INTERVAL_REAL_S = 5.0
@@ -39,7 +45,8 @@ class DownloadSchedule:
         self._hold_start_s = math.inf
         self._hold_limit_real_s = MAX_HOLD_LIMIT_REAL_S
         """Follows the idle timeout of a proxy or a NAT gateway."""
-        self._was_hold_lost = self._is_download_requested = False
+        self._remaining_short_count = 0
+        self._was_hold_lost = self._is_download_requested = self._is_continuing = False
 
     @property
     def next_request_s(self) -> float:
@@ -77,36 +84,53 @@ class DownloadSchedule:
         """Its times are whole seconds, so that they do not show when exactly a step started."""
         if not max(self._hold_start_s, self._pause_end_s) <= now_s < self._due_s:
             return None
-        timeout_s = int(min(self._clock.to_real_s(self._due_s - now_s), self._hold_limit_real_s))
+        if self._is_continuing:
+            return Hold(0, 0)
+        limit_s = self._hold_limit_real_s if self._remaining_short_count else MAX_HOLD_S
+        timeout_s = int(min(self._clock.to_real_s(self._due_s - now_s), limit_s))
+        heartbeat_s = HEARTBEAT_INTERVAL_REAL_S if timeout_s > MAX_HOLD_LIMIT_REAL_S else 0
         max_delay_s = timeout_s + 1 if self.is_heartbeat(timeout_s, now_s) else timeout_s
         estimates_delay_s = int(min(self._clock.to_real_s(max(self._estimates_due_s - now_s, 0.0)), max_delay_s))
-        return Hold(timeout_s, estimates_delay_s) if timeout_s else None
+        return Hold(timeout_s, estimates_delay_s, heartbeat_s) if timeout_s else None
 
     def is_heartbeat(self, hold_real_s: int, now_s: float) -> bool:
         """Return whether a hold that starts at `now_s` ends before the download is due."""
-        return self._clock.to_real_s(self._due_s - now_s) >= hold_real_s + 1
+        return 0 < hold_real_s <= self._clock.to_real_s(self._due_s - now_s) - 1
 
     def record_view(self, byte_count: int, now_s: float) -> None:
         cost_s = (byte_count + EXCHANGE_OVERHEAD_BYTES) / DOWNLOAD_BYTES_PER_S
         empty_s = now_s + DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
         self._bucket_full_s = min(max(self._bucket_full_s, now_s), empty_s) + cost_s
-        self._pause_end_s = -math.inf
+        self._pause_end_s, self._is_continuing = -math.inf, False
 
     def record_recall(self, now_s: float) -> None:
         """Call it for a reply that only withholds offers. The download that is due stays due."""
-        self._pause_end_s = now_s + self._min_interval_s
+        self._pause_end_s, self._is_continuing = now_s + self._min_interval_s, False
+
+    def continue_download(self) -> None:
+        """Call it for a held reply whose view is incomplete. The next hold has a timeout of 0, and fetches the rest.
+
+        Unlike a plain download, it can wait in an ingress's queue while a change reaches every store.
+        """
+        self._is_continuing, self._pause_end_s = True, -math.inf
 
     def record_unchanged_view(self, hold: Hold, sent_s: float, *, was_held: bool = False) -> None:
-        """A replica that is full answers at once, and the store then asks again only when the hold would have ended."""
-        interval_s = min(hold.timeout_s, DISPLACED_HOLD_INTERVAL_REAL_S) if was_held else hold.timeout_s
+        """A replica that is full answers at once, and the store asks again only when a short hold would end."""
+        interval_s = min(hold.timeout_s, DISPLACED_HOLD_INTERVAL_REAL_S if was_held else MAX_HOLD_LIMIT_REAL_S)
         self._pause_end_s = sent_s + interval_s * self._clock.scale
         self._hold_limit_real_s = min(MAX_HOLD_LIMIT_REAL_S, self._hold_limit_real_s * HOLD_LIMIT_GROWTH)
+        if self._remaining_short_count and self._hold_limit_real_s == MAX_HOLD_LIMIT_REAL_S:
+            self._remaining_short_count -= 1
+        self._was_hold_lost = False
+
+    def record_heartbeat(self) -> None:
         self._was_hold_lost = False
 
     def record_lost_hold(self, idle_real_s: float) -> None:
-        """A restart of the replica loses one hold. Two without a complete one between them show an idle timeout."""
+        """A restart of the replica loses one hold. Two without a heartbeat between them show a proxy's limit."""
         if idle_real_s < MIN_HOLD_LIMIT_REAL_S:
             return
         if self._was_hold_lost:
             self._hold_limit_real_s = max(MIN_HOLD_LIMIT_REAL_S, min(self._hold_limit_real_s, idle_real_s) / 2)
+            self._remaining_short_count = SHORT_HOLD_COUNT
         self._was_hold_lost = True

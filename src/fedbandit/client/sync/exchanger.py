@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple, cast
 
-from fedbandit.client.http.transport import HoldingTransport, LostReplyError, Transport, TransportError
+from fedbandit.client.http.transport import HEARTBEAT_REPLY, HoldingTransport, LostReplyError, Transport, TransportError
 from fedbandit.client.sync.synchronizer import Request, Synchronizer
 from fedbandit.client.timeline import Timeline
 
@@ -12,6 +12,8 @@ KEEP_ALIVE_REAL_S = 20.0
 """Below the 30 s after which a replica closes an idle connection."""
 HOLD_GRACE_REAL_S = 5.0
 """After the end of a hold, for the other stores' replies and a quorum read."""
+HEARTBEAT_GRACE_REAL_S = 2.0
+"""For an election, during which no quorum read succeeds."""
 
 
 class Result(NamedTuple):
@@ -29,6 +31,7 @@ class Exchanger:
         self._timeline = timeline
         self._held_request: Request | None = None
         self._is_hold_cancelled = False
+        self._last_heartbeat_s = -math.inf
         self._last_reply_s: float | None = None
         """None unless a connection is open and idle."""
 
@@ -75,12 +78,21 @@ class Exchanger:
         if request is None or request.download_hold is None:
             return None
         try:
-            if (reply := self._transport.poll_reply(request.timeout_s, on_wait)) is not None:
-                return self._end_request(request, reply)
+            reply = self._transport.poll_reply(request.timeout_s, on_wait)
         except TransportError as error:
             return self._end_request(request, error)
-        timeout_s = request.download_hold.timeout_s + HOLD_GRACE_REAL_S + request.timeout_s
-        if self._timeline.clock.to_real_s(now_s - request.sent_s) > timeout_s:
+        if reply == HEARTBEAT_REPLY:
+            self._last_heartbeat_s = now_s
+            self._synchronizer.schedule.record_heartbeat()
+        elif reply is not None:
+            return self._end_request(request, reply)
+        hold, to_real_s = request.download_hold, self._timeline.clock.to_real_s
+        timeout_s = hold.timeout_s + HOLD_GRACE_REAL_S + request.timeout_s
+        is_late = to_real_s(now_s - request.sent_s) > timeout_s
+        if hold.heartbeat_s and not is_late:
+            timeout_s = hold.heartbeat_s + HEARTBEAT_GRACE_REAL_S + request.timeout_s
+            is_late = to_real_s(now_s - max(request.sent_s, self._last_heartbeat_s)) > timeout_s
+        if is_late:
             self.close_connection()
             return self._end_request(request, TransportError(f"no response within {timeout_s:.0f} s"))
         self._held_request = request

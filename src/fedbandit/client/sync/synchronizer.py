@@ -206,9 +206,10 @@ class Synchronizer:
         failure, sealed = self._upload_failure, self._uploader.current
         return failure if failure and sealed and failure.sequence == sealed.sequence else None
 
-    def _receive_view(self, view: View, confirmed_s: float) -> DecodedView | None:
+    def _receive_view(self, view: View, confirmed_s: float, *, is_notice: bool = False) -> DecodedView | None:
         """Call it before anything else that can reject the reply, so that its recalls apply regardless."""
-        (decoded_view, allowed), previous = self.receiver.receive_view(view, confirmed_s), self.latest_catalogue
+        decoded_view, allowed = self.receiver.receive_view(view, confirmed_s, is_notice=is_notice)
+        previous = self.latest_catalogue
         if allowed is not None and (previous is None or view.version >= previous.version):
             self.latest_catalogue = LatestCatalogue(view.version, allowed)
             self._download_deadline_s = math.inf
@@ -226,18 +227,20 @@ class Synchronizer:
         self, request: Request, reply: messages.ViewReply, reply_byte_count: int, held_s: float, now_s: float
     ) -> None:
         previous, hold = self.view, request.download_hold
-        view = self._receive_view(reply.view, request.sent_s + held_s)
+        view = self._receive_view(reply.view, request.sent_s + held_s, is_notice=reply.ledger is None)
         if self._upload_failure is not None:
             self._upload_failure.has_download_succeeded = True
-        if hold is not None and request.is_heartbeat and not reply.view.has_sections:
+        is_early = request.is_heartbeat or (hold is not None and reply.held_s < hold.timeout_s - 1)
+        if hold is not None and is_early and not reply.view.has_sections:
             self._check_version(reply.view.version)
+            self.receiver.postpone_estimates()
             self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
             is_time_corrected = reply.view.time_correction_number != self._timeline.correction_number
             if reply.view.version.epoch > self._uploader.epoch or is_time_corrected:
                 self.schedule.request_download()
             return
-        if view is None:
-            self._handle_incomplete_view(reply.view, now_s)
+        if view is None or reply.ledger is None:
+            self._handle_incomplete_view(request, reply.view, now_s)
             return
         is_unchanged = previous is not None and view.tags == previous.tags
         self._observe_ledger(reply.view.version, reply.ledger)
@@ -245,7 +248,7 @@ class Synchronizer:
         if hold is not None and self.view is view and is_unchanged:
             self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
 
-    def _handle_incomplete_view(self, view: View, now_s: float) -> None:
+    def _handle_incomplete_view(self, request: Request, view: View, now_s: float) -> None:
         """After a recall alone, the rest of the view can wait until its download is due."""
         if not view.has_sections:
             raise ProtocolError(f"the view {view.version} is incomplete, and has no section")
@@ -253,6 +256,9 @@ class Synchronizer:
         is_comparable = not view.lacks_catalogue and view.version.epoch == self._uploader.epoch
         if is_comparable and served and latest and is_restriction(served.catalogue, latest.catalogue):
             self.schedule.record_recall(now_s)
+            self.receiver.postpone_estimates()
+        elif request.download_hold is not None:
+            self.schedule.continue_download()
         else:
             self.schedule.request_download()
 

@@ -1,105 +1,108 @@
-"""Holds a store's download until its view has a section that the store lacks.
+"""The core's side of held downloads: it issues tickets, and reports to each worker which of its groups have ended.
 
-Invariant: a hold only delays a request. A released request starts again like a new one, so its reply follows a quorum
-read that began after the release. A store has at most one held request on a replica.
+Invariant: a ticket or a report is a function of the state after a quorum read. One read serves all workers.
 """
 
 import asyncio
+import functools
 import time
-from collections import OrderedDict
 from collections.abc import Callable
-from dataclasses import dataclass
 
-from msgspec.structs import replace
+import msgspec
 
-from fedbandit.coordinator.serving.store_api import StoreRequest, get_hold_duration_s
+from fedbandit.coordinator.serving import store_api
+from fedbandit.coordinator.serving.store_api import Audience, StoreRequest
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.coordinator.state.store_changes import list_changed_store_ids
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.view import KnownSections
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, GroupCommit
-from fedbandit.server.http import HELD_RESPONSE, Respond
-
-CHECK_INTERVAL_S = 0.05
-RELEASES_PER_ROUND = 250
-"""About 5 ms of the core's time, so that uploads go on while a change reaches every store."""
-CHECKS_PER_ROUND = 2_500
+from fedbandit.server.held_downloads import MAX_REPORT_INTERVAL_S
+from fedbandit.server.hold_messages import TICKET_STATUS, GroupReport, HoldQuery, HoldReport, HoldTicket, Revision
+from fedbandit.server.http import Respond, Response
 
 
-@dataclass(slots=True)
-class _HeldDownload:
-    request: StoreRequest
-    respond: Respond
-    start_s: float
-    end_s: float
-    timer: asyncio.TimerHandle
+class _GroupKey(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    audience: Audience
+    known: KnownSections
+    """Without what differs between stores and decides no notice."""
 
 
-class HeldDownloads:
+def get_revision(state: CoordinatorState) -> Revision:
+    return Revision(state.version.epoch, state.settings_revision, state.estimates_revision)
+
+
+def issue_ticket(state: CoordinatorState, request: StoreRequest) -> Response | None:
+    """Return None if the download must be answered now."""
+    if (duration_s := store_api.get_hold_duration_s(state, request)) <= request.held_s:
+        return None
+    assert request.known is not None
+    account = state.accounts[request.store_id]
+    known = msgspec.structs.replace(
+        request.known, estimates_tag=b"", awaits_estimates=False, witness=None, notice_witness=None
+    )
+    group = _GroupKey(Audience(account.segment, account.is_holdout), known)
+    estimates_tag = store_api.get_model(state, account, known).tag
+    ticket = HoldTicket(get_revision(state), encode_message(group), estimates_tag, duration_s)
+    return Response(TICKET_STATUS, encode_message(ticket))
+
+
+def build_report(state: CoordinatorState, query: HoldQuery, waited_s: float, witness_key: bytes) -> HoldReport:
+    if query.revision.epoch != state.version.epoch:
+        return HoldReport(get_revision(state), waited_s, [GroupReport(b"", has_ended=True)] * len(query.groups), None)
+    groups = [_report_group(state, decode_message(group, _GroupKey), witness_key) for group in query.groups]
+    changed_ids = list_changed_store_ids(state, query.revision.settings_revision)
+    return HoldReport(get_revision(state), waited_s, groups, changed_ids)
+
+
+def _report_group(state: CoordinatorState, group: _GroupKey, witness_key: bytes) -> GroupReport:
+    if store_api.is_hold_valid(state, group.audience, group.known):
+        return GroupReport(store_api.get_model(state, group.audience, group.known).tag)
+    notice = store_api.build_notice(state, group.audience, group.known, witness_key)
+    return GroupReport(b"", True, None if notice is None else encode_message(notice)[: -len(encode_message(0.0))])
+
+
+class HoldReporter:
     def __init__(
         self,
         group_commit: GroupCommit[CoordinatorMachine],
-        handle_request: Callable[[StoreRequest, Respond], None],
-        max_count: int,
+        find_refusal: Callable[[], Response | None],
+        witness_key: bytes,
     ) -> None:
+        """`find_refusal` returns the response for stores while the replica serves none."""
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
-        self._handle_request = handle_request
-        self._max_count = max_count
-        self._downloads: dict[str, _HeldDownload] = {}
-        self._unchecked_ids: OrderedDict[str, None] = OrderedDict()
-        self._has_downloads = asyncio.Event()
+        self._find_refusal = find_refusal
+        self._witness_key = witness_key
+        self._queries: list[tuple[HoldQuery, Respond, float]] = []
+        self._has_queries = asyncio.Event()
 
-    def __len__(self) -> int:
-        return len(self._downloads)
-
-    def hold_download(self, request: StoreRequest, respond: Respond) -> bool:
-        """Hold a request that a quorum has just confirmed, or return False if it must be answered now."""
-        duration_s = get_hold_duration_s(self._machine.state, request)
-        if duration_s <= 0:
-            return False
-        if request.store_id in self._downloads:  # Usually one that the store has abandoned.
-            self._release_download(request.store_id)
-        if len(self._downloads) >= self._max_count:
-            return False
-        now_s, timer = time.monotonic(), self._start_timer(request.store_id, duration_s)
-        self._downloads[request.store_id] = _HeldDownload(request, respond, now_s, now_s + duration_s, timer)
-        self._has_downloads.set()
-        respond(HELD_RESPONSE)
-        return True
+    def add_query(self, query: HoldQuery, respond: Respond) -> None:
+        self._queries.append((query, respond, time.monotonic()))
+        self._has_queries.set()
 
     async def run(self) -> None:
-        checked_revision = None
         while True:
-            await self._has_downloads.wait()
-            state = self._machine.state
-            revision = (state.change_count, state.estimates_revision, self._group_commit.is_available)
-            if revision != checked_revision:
-                checked_revision = revision
-                self._unchecked_ids.update(dict.fromkeys(self._downloads))
-            self._check_downloads()
-            if not self._downloads:
-                self._has_downloads.clear()
-            await asyncio.sleep(ROUND_INTERVAL_S if self._unchecked_ids else CHECK_INTERVAL_S)
+            await self._has_queries.wait()
+            deadline_s = self._queries[0][2] + MAX_REPORT_INTERVAL_S - 2 * ROUND_INTERVAL_S
+            while time.monotonic() < deadline_s and self._may_wait():
+                await asyncio.sleep(ROUND_INTERVAL_S)
+            queries, self._queries = self._queries, []
+            self._has_queries.clear()
+            for query, respond, arrival_s in queries:
+                callback = functools.partial(self._send_report, query, respond, time.monotonic() - arrival_s)
+                self._group_commit.enqueue(None, callback)
 
-    def _check_downloads(self) -> None:
-        """A replica without a quorum releases every download, and its refusals send the stores to another."""
-        state, now_s, release_count = self._machine.state, time.monotonic(), 0
-        for _ in range(min(len(self._unchecked_ids), CHECKS_PER_ROUND)):
-            store_id, _ = self._unchecked_ids.popitem(last=False)
-            download = self._downloads[store_id]
-            end_s = download.start_s + get_hold_duration_s(state, download.request)
-            if end_s <= now_s + CHECK_INTERVAL_S or not self._group_commit.is_available:
-                self._release_download(store_id)
-                if (release_count := release_count + 1) == RELEASES_PER_ROUND:
-                    return
-            elif end_s != download.end_s:
-                download.timer.cancel()
-                download.end_s, download.timer = end_s, self._start_timer(store_id, end_s - now_s)
+    def _may_wait(self) -> bool:
+        if self._find_refusal() is not None:
+            return False
+        revision = get_revision(self._machine.state)
+        return all(query.may_wait and query.revision == revision for query, _, _ in self._queries)
 
-    def _start_timer(self, store_id: str, delay_s: float) -> asyncio.TimerHandle:
-        return asyncio.get_running_loop().call_later(delay_s, self._unchecked_ids.setdefault, store_id)
-
-    def _release_download(self, store_id: str) -> None:
-        download = self._downloads.pop(store_id)
-        download.timer.cancel()
-        self._unchecked_ids.pop(store_id, None)
-        request = replace(download.request, hold=None, held_s=time.monotonic() - download.start_s)
-        self._handle_request(request, download.respond)
+    def _send_report(self, query: HoldQuery, respond: Respond, waited_s: float, is_confirmed: bool) -> None:
+        if (refusal := self._find_refusal()) is not None or not is_confirmed:
+            respond(refusal or store_api.UNAVAILABLE_RESPONSE)
+        else:
+            report = build_report(self._machine.state, query, waited_s, self._witness_key)
+            respond(Response(TICKET_STATUS, encode_message(report)))

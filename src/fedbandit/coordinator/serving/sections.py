@@ -21,7 +21,7 @@ from fedbandit.protocol.catalogue_formats import (
 )
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.offer_state import encode_offer_state
+from fedbandit.protocol.offer_state import apply_offer_state, encode_offer_state
 from fedbandit.protocol.patches import compute_patch
 from fedbandit.protocol.view import KnownSections, PatchPart, Section
 
@@ -92,10 +92,20 @@ class SectionCache:
                     return ReplySections(None, None, state.encoded, None, True, estimates is not None)
         part = PatchPart(patch.tag, len(patch.encoded), offset, patch.encoded[offset : offset + max_bytes])
         lacks_catalogue = not is_current or remaining_bytes > max_bytes
-        has_space = (known.awaits_estimates and not is_held) or remaining_bytes + len(estimates or b"") <= max_bytes
+        has_space = known.awaits_estimates or remaining_bytes + len(estimates or b"") <= max_bytes
         if estimates is not None and (lacks_catalogue or not has_space):
             return ReplySections(None, None, None, part, lacks_catalogue, True)
         return ReplySections(None, estimates, None, part, lacks_catalogue)
+
+    def select_notice(self, known: KnownSections, catalogue: Section, epoch: int) -> ReplySections | None:
+        """Return None unless `catalogue` may withhold an offer, and the store takes it without a model."""
+        if known.catalogue_format == WHOLE_CATALOGUE_FORMAT:
+            return None
+        if (base := self._find_section(known.catalogue_tag)) and not self._withholds_offers(base, catalogue):
+            return None
+        known = msgspec.structs.replace(known, estimates_tag=EMPTY_SECTION.tag)
+        sections = self.select_sections(known, catalogue, EMPTY_SECTION, epoch, is_held=True)
+        return sections._replace(lacks_estimates=True)
 
     def _select_patch(self, known: KnownSections, catalogue: Section) -> tuple[Section, int, bool]:
         """Return the patch, the offset from which the store lacks it, and whether its result is `catalogue`.
@@ -113,6 +123,13 @@ class SectionCache:
             self._add_section(("begun", patch.tag), patch)
         is_begun = known.patch_tag == patch.tag and known.patch_offset < len(patch.encoded)
         return patch, known.patch_offset if is_begun else 0, True
+
+    def _withholds_offers(self, base: Section, catalogue: Section) -> bool:
+        key = ("withholds", base.tag, catalogue.tag)
+        if (result := self._find_section(key)) is None:
+            old, state = decode_catalogue(base.encoded), self._encode_offer_state(catalogue, is_by_number=True)
+            result = self._add_bytes(key, bytes([apply_offer_state(old, zlib.decompress(state.encoded)) != old]))
+        return any(result.encoded)
 
     def _encode_offer_state(self, catalogue: Section, *, is_by_number: bool) -> Section:
         key = ("offer state", is_by_number, catalogue.tag)

@@ -1,7 +1,8 @@
 """The store API without I/O: parses a request into a command, and answers it from the state."""
 
 import itertools
-from typing import Any
+import math
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -20,16 +21,26 @@ from fedbandit.coordinator.state.uploads import (
     check_reserve,
 )
 from fedbandit.protocol import messages
+from fedbandit.protocol.catalogue_formats import WHOLE_CATALOGUE_FORMAT
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import Checksum, KnownSections, Section, View, compute_checksum
-from fedbandit.server.http import RequestParser, Response, encode_refusal
+from fedbandit.protocol.view import Checksum, KnownSections, Section, View, Witness, compute_checksum
+from fedbandit.server.http import UNAVAILABLE, RequestParser, Response, encode_refusal
+
+UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
 
 _section_cache = SectionCache()
 """Its keys are hashes of its inputs, so every state in this process can share it."""
+
+
+class Audience(NamedTuple):
+    """What decides a store's sections. An `Account` has these fields too."""
+
+    segment: str
+    is_holdout: bool
 
 
 class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
@@ -43,10 +54,11 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """Only a download states it."""
     hold: messages.Hold | None = None
     held_s: float = 0.0
+    """From the request's arrival until the ingress forwarded it."""
     is_held: bool = False
-    """Whether the store sent `hold`, which is None once the hold has ended."""
-    defers_estimates: bool = False
-    """Whether the reply has a new model only together with a new catalogue."""
+    """Whether the store sent `hold`, which is None if the ingress has ended the hold early."""
+    estimates_delay_s: float = 0.0
+    """While `held_s` is less, the reply has a new model only together with a new catalogue."""
     is_budget_exhausted: bool | None = None
     """Only a download states it."""
     own_budget: OwnBudget | None = None
@@ -55,7 +67,6 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.ViewRequest)
-    defers_estimates = request.hold is not None and request.hold.estimates_delay_s > request.hold.timeout_s
     return StoreRequest(
         request.store_id,
         token_hash,
@@ -64,10 +75,19 @@ def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
         client_version=request.client_version,
         hold=request.hold,
         is_held=request.hold is not None,
-        defers_estimates=defers_estimates,
+        estimates_delay_s=_get_estimates_delay_s(request),
         is_budget_exhausted=request.is_budget_exhausted,
         own_budget=request.own_budget,
     )
+
+
+def _get_estimates_delay_s(request: messages.ViewRequest) -> float:
+    if (hold := request.hold) is None:
+        return 0.0
+    if hold.estimates_delay_s > hold.timeout_s:
+        return math.inf
+    # A store of 0.3.0 takes any other reply for a complete view, even one that ends its hold early.
+    return 0.0 if request.known.catalogue_format == WHOLE_CATALOGUE_FORMAT else hold.estimates_delay_s
 
 
 def parse_reserve_request(token_hash: bytes, body: bytes) -> StoreRequest:
@@ -175,15 +195,31 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult
 def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float:
     """Return for how long, from its arrival, a download may wait unless the state changes."""
     account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
-    if request.hold is None or account is None or known is None:
+    if request.hold is None or account is None or known is None or not is_hold_valid(state, account, known):
         return 0.0
-    if known.catalogue_tag != get_catalogue(state, account, known).tag:
-        return 0.0
-    if known.time_correction_number not in (None, state.logged_time.correction_number):
-        return 0.0
-    if known.estimates_tag != _get_model(state, account, known).tag:
+    if known.estimates_tag != get_model(state, account, known).tag:
         return min(request.hold.estimates_delay_s, request.hold.timeout_s)
     return request.hold.timeout_s
+
+
+def is_hold_valid(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> bool:
+    """Return whether the store lacks at most the model."""
+    is_time_current = known.time_correction_number in (None, state.logged_time.correction_number)
+    return is_time_current and known.catalogue_tag == get_catalogue(state, audience, known).tag
+
+
+def build_notice(
+    state: CoordinatorState, audience: Audience, known: KnownSections, witness_key: bytes = b""
+) -> messages.ViewReply | None:
+    """Return the reply that brings a recall to every held download with `audience` and `known`, if there is one."""
+    catalogue = get_catalogue(state, audience, known)
+    if known.catalogue_tag == catalogue.tag:
+        return None
+    if (sections := _section_cache.select_notice(known, catalogue, state.version.epoch)) is None:
+        return None
+    return messages.ViewReply(
+        _assemble_view(state, sections, Checksum(), build_witness(state, None, witness_key)), None
+    )
 
 
 def answer_request(state: CoordinatorState, request: StoreRequest, witness_key: bytes = b"") -> Response | None:
@@ -223,28 +259,32 @@ def _build_acknowledgement(grant: RetainedGrant) -> messages.Acknowledgement:
     return messages.Acknowledgement(grant.sequence, grant.digest, grant.merged_version)
 
 
-def get_catalogue(state: CoordinatorState, account: Account, known: KnownSections) -> Section:
+def get_catalogue(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> Section:
     """Return the store's catalogue, in a format that it decodes."""
-    return _section_cache.convert_catalogue(state.get_store_catalogue(account), known)
+    return _section_cache.convert_catalogue(state.get_segment_catalogue(audience.segment, audience.is_holdout), known)
 
 
-def _get_model(state: CoordinatorState, account: Account, known: KnownSections) -> Section:
-    if account.is_holdout:
+def get_model(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> Section:
+    if audience.is_holdout:
         return EMPTY_SECTION
-    return _section_cache.convert_model(state.segments[account.segment].estimates, known)
+    return _section_cache.convert_model(state.segments[audience.segment].estimates, known)
 
 
 def _build_view(state: CoordinatorState, account: Account, request: StoreRequest, witness_key: bytes) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
-    catalogue, model = get_catalogue(state, account, known), _get_model(state, account, known)
-    if request.defers_estimates and known.catalogue_tag == catalogue.tag:
+    catalogue, model = get_catalogue(state, account, known), get_model(state, account, known)
+    if request.held_s < request.estimates_delay_s and known.catalogue_tag == catalogue.tag:
         sections = ReplySections(lacks_estimates=known.estimates_tag != model.tag)
     else:
         sections = _section_cache.select_sections(known, catalogue, model, state.version.epoch, is_held=request.is_held)
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     for name in account.past_segments:
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
+    return _assemble_view(state, sections, checksum, build_witness(state, account, witness_key))
+
+
+def _assemble_view(state: CoordinatorState, sections: ReplySections, checksum: Checksum, witness: Witness) -> View:
     return View(
         state.version,
         state.logged_time.time_ms / 1000,
@@ -253,7 +293,7 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
         checksum,
         state.logged_time.compute_disputed_lag_s(),
         state.logged_time.correction_number,
-        build_witness(state, account, witness_key),
+        witness,
         sections.offer_state,
         sections.patch_part,
         sections.lacks_catalogue,

@@ -20,9 +20,10 @@ def derive_witness_key(cluster_id: str) -> bytes:
     return hashlib.blake2s(cluster_id.encode(), person=b"witness").digest()
 
 
-def build_witness(state: CoordinatorState, account: Account, key: bytes) -> Witness:
-    counts = state.version, state.change_count, account.merged_count
-    return Witness(*counts, _compute_signature(key, account.store_id, *counts))
+def build_witness(state: CoordinatorState, account: Account | None, key: bytes) -> Witness:
+    """Without `account`, the witness is for a notice, and its store ID is empty."""
+    counts = state.version, state.change_count, 0 if account is None else account.merged_count
+    return Witness(*counts, _compute_signature(key, "" if account is None else account.store_id, *counts))
 
 
 def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key: bytes) -> str | None:
@@ -44,7 +45,9 @@ def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key:
     else:
         return None
     signature = _compute_signature(key, store_id, witness.version, witness.change_count, witness.merged_count)
-    return f"store {store_id!r} has seen {evidence}" if hmac.compare_digest(signature, witness.signature) else None
+    if not hmac.compare_digest(signature, witness.signature):
+        return None
+    return f"store {store_id!r} has seen {evidence}" if store_id else f"a store has seen {evidence}"
 
 
 def describe_rollback(state: CoordinatorState) -> str | None:

@@ -332,10 +332,12 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return self.aggregation.replayed_epoch < self.version.epoch
 
     def get_store_catalogue(self, account: Account) -> Section:
-        key = (account.segment, account.is_holdout)
+        return self.get_segment_catalogue(account.segment, account.is_holdout)
+
+    def get_segment_catalogue(self, segment_name: str, is_holdout: bool) -> Section:
+        key = (segment_name, is_holdout)
         if key not in self.store_catalogues:
-            fixed_ids = self.holdout_offer_ids if account.is_holdout else None
-            catalogue = self.catalogue.limit_to_store(account.segment, fixed_ids)
+            catalogue = self.catalogue.limit_to_store(segment_name, self.holdout_offer_ids if is_holdout else None)
             self.store_catalogues[key] = Section.from_bytes(encode_message(catalogue))
         return self.store_catalogues[key]
 

@@ -5,6 +5,14 @@ import itertools
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 
 
+def list_changed_store_ids(state: CoordinatorState, settings_revision: int) -> list[str] | None:
+    """Return the stores whose settings have changed since that revision of this epoch, or None if any may have."""
+    revisions = range(settings_revision + 1, state.settings_revision + 1)
+    if any(revision not in state.changed_store_ids for revision in revisions):
+        return None
+    return [store_id for revision in revisions for store_id in state.changed_store_ids[revision]]
+
+
 class StoreChangeCursor:
     """Follows the stores' settings and first contacts. Uploads and later contacts are no changes."""
 
@@ -21,13 +29,12 @@ class StoreChangeCursor:
 
         New stores are in the order of their indexes.
         """
-        revisions = range(self._settings_revision + 1, state.settings_revision + 1)
+        changed_ids = list_changed_store_ids(state, self._settings_revision)
         is_known = state is self._state and state.version.epoch == self._epoch
         new_contact_count = len(state.contacts) - self._contact_count
         self._state, self._epoch = state, state.version.epoch
         self._settings_revision, self._contact_count = state.settings_revision, len(state.contacts)
-        if not is_known or any(revision not in state.changed_store_ids for revision in revisions):
+        if not is_known or changed_ids is None:
             return None
-        changed_ids = itertools.chain.from_iterable(state.changed_store_ids[revision] for revision in revisions)
         contacted_ids = itertools.islice(reversed(state.contacts), new_contact_count)
         return list(dict.fromkeys(itertools.chain(changed_ids, contacted_ids)))

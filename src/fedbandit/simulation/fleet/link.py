@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from http import HTTPStatus
 from typing import cast
 
-from fedbandit.client.http.transport import HoldingTransport, Transport, TransportError
+from fedbandit.client.http.transport import HEARTBEAT_REPLY, HoldingTransport, Transport, TransportError
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import VIEW_PATH
 from fedbandit.simulation.fleet.checkouts import CheckoutCursor
@@ -73,6 +73,8 @@ class SimulatedLink:
         with self._record_failure():
             if (reply := self._transport.poll_reply(timeout_s, on_wait)) is None:
                 return None
+            if reply == HEARTBEAT_REPLY:
+                return reply if self.get_outage_end_s(self._clock.get_time_s()) is None else None
             self._wait_for_link(timeout_s, on_wait)
             return self._deliver_reply(VIEW_PATH, 0, *reply, on_wait)
 

@@ -59,8 +59,8 @@ class Recorder:
             return
         elif path == RESERVE_PATH:
             self._granted_digests.add(decode_message(body, Grant).digest)
-        else:
-            self._record_view(decode_message(body, ViewReply).view)
+        elif (download := decode_message(body, ViewReply)).ledger is not None:
+            self._record_view(download.view)
 
     def _close_upload(self, time_s: float) -> None:
         assert self._upload_start_s is not None

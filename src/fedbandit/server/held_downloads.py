@@ -1,0 +1,229 @@
+"""Holds downloads in an ingress worker, so that the core's work does not grow with the number of idle stores.
+
+Invariants:
+- The core authenticates each hold, and issues its ticket. A change of the store's settings has it checked again.
+- Every heartbeat and notice follows a report, and so a quorum read. Without reports, the stores time out and move on.
+- Any other reply comes from the core, like that to a new request.
+- At most `max_forwarded_count` holds wait for the core. The others wait here, so that uploads go on.
+"""
+
+import asyncio
+import heapq
+import itertools
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+from msgspec.structs import replace
+
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.server.hold_messages import TICKET_STATUS, GroupReport, HoldQuery, HoldReport, HoldTicket, Revision
+from fedbandit.server.http import Respond, Response
+
+TIMER_INTERVAL_S = 0.05
+MAX_REPORT_INTERVAL_S = 0.5
+WRITE_INTERVAL_S = 0.01
+WRITES_PER_INTERVAL = 250
+"""About what a worker's HTTPS thread sends in that time. A longer queue in that thread would delay uploads."""
+
+
+class ReplyStream(Protocol):
+    def write_heartbeat(self) -> None: ...
+
+    def write_response(self, response: Response) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class _Download:
+    request: Any
+    """A parsed request with the fields `store_id`, `token_hash`, `hold` and `held_s`."""
+    stream: ReplyStream
+    start_s: float
+    group: "_Group | None" = None
+    """None unless it has a valid ticket."""
+    end_s: float = 0.0
+    is_finished: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class _Group:
+    key: bytes
+    revision: Revision
+    estimates_tag: bytes
+    downloads: dict[_Download, None] = field(default_factory=dict)
+
+
+class _Timers:
+    """A heap of downloads by time. An entry cannot be cancelled, so its user checks whether it still applies."""
+
+    def __init__(self) -> None:
+        self._entries: list[tuple[float, int, _Download]] = []
+        self._counter = itertools.count()
+
+    def add_timer(self, time_s: float, download: _Download) -> None:
+        heapq.heappush(self._entries, (time_s, next(self._counter), download))
+
+    def pop_due_downloads(self, now_s: float) -> Iterator[_Download]:
+        while self._entries and self._entries[0][0] <= now_s:
+            if not (download := heapq.heappop(self._entries)[2]).is_finished:
+                yield download
+
+    def remove_finished_downloads(self, open_count: int) -> None:
+        if len(self._entries) > 4 * open_count + WRITES_PER_INTERVAL:
+            self._entries = [entry for entry in self._entries if not entry[2].is_finished]
+            heapq.heapify(self._entries)
+
+
+class HeldDownloads:
+    def __init__(self, forward: Callable[[object, Respond], None], max_count: int, max_forwarded_count: int) -> None:
+        """`forward` sends a request to the core. Its callback must be called exactly once, in the core's order."""
+        self.count = 0
+        self._forward = forward
+        self._max_count = max_count
+        self._free_slot_count = max_forwarded_count
+        self._queue: deque[_Download] = deque()
+        self._groups: dict[bytes, _Group] = {}
+        self._downloads_by_store: dict[str, _Download] = {}
+        """Those that have a ticket."""
+        self._end_timers, self._heartbeat_timers = _Timers(), _Timers()
+        self._writes: deque[tuple[_Download, Response | None]] = deque()
+        """None stands for a heartbeat."""
+        self._revision: Revision | None = None
+        """Of the last report, or of the first ticket. None while no query is open."""
+        self._has_work = asyncio.Event()
+
+    def add_download(self, request: Any, stream: ReplyStream) -> None:
+        """Beyond `max_count`, the request is answered at once."""
+        if self.count >= self._max_count:
+            self._forward(replace(request, hold=None), stream.write_response)
+            return
+        download = _Download(request, stream, time.monotonic())
+        self.count += 1
+        if request.hold.heartbeat_s:
+            self._heartbeat_timers.add_timer(download.start_s + request.hold.heartbeat_s, download)
+        self._queue.append(download)
+        self._forward_queued()
+        self._has_work.set()
+
+    async def run(self) -> None:
+        while True:
+            await self._has_work.wait()
+            now_s = time.monotonic()
+            due = self._end_timers.pop_due_downloads(now_s)
+            self._check_again([each for each in due if each.group is not None and each.end_s <= now_s])
+            for _ in range(min(len(self._writes), WRITES_PER_INTERVAL)):
+                self._write_reply(*self._writes.popleft())
+            self._end_timers.remove_finished_downloads(self.count)
+            self._heartbeat_timers.remove_finished_downloads(self.count)
+            if not self.count:
+                self._has_work.clear()
+            await asyncio.sleep(now_s + (WRITE_INTERVAL_S if self._writes else TIMER_INTERVAL_S) - time.monotonic())
+
+    def _forward_queued(self) -> None:
+        while self._queue and self._free_slot_count:
+            download = self._queue.popleft()
+            self._free_slot_count -= 1
+            request = replace(download.request, held_s=time.monotonic() - download.start_s)
+            self._forward(request, lambda response, download=download: self._receive_response(download, response))  # type: ignore[misc]
+
+    def _receive_response(self, download: _Download, response: Response) -> None:
+        self._free_slot_count += 1
+        if response.status == TICKET_STATUS:
+            self._accept_ticket(download, decode_message(response.body, HoldTicket))
+        else:
+            self._write_reply(download, response)
+        self._forward_queued()
+
+    def _accept_ticket(self, download: _Download, ticket: HoldTicket) -> None:
+        if (previous := self._downloads_by_store.get(download.request.store_id)) is not None:
+            older, download = sorted((previous, download), key=lambda each: each.start_s)
+            older.request = replace(older.request, hold=None)  # Usually one that the store has abandoned.
+            self._check_again([older])
+            if download is previous:
+                return
+        if (group := self._groups.get(ticket.group)) is None:
+            group = self._groups[ticket.group] = _Group(ticket.group, ticket.revision, ticket.estimates_tag)
+        self._update_model(group, ticket.estimates_tag)
+        download.group, group.downloads[download] = group, None
+        self._downloads_by_store[download.request.store_id] = download
+        self._set_end(download, download.start_s + ticket.duration_s)
+        if self._revision is None:
+            self._send_query(ticket.revision)
+
+    def _set_end(self, download: _Download, end_s: float) -> None:
+        download.end_s = end_s
+        self._end_timers.add_timer(end_s, download)
+
+    def _update_model(self, group: _Group, estimates_tag: bytes) -> None:
+        if estimates_tag != group.estimates_tag:
+            group.estimates_tag = estimates_tag
+            for download in group.downloads:
+                if (end_s := download.start_s + download.request.hold.estimates_delay_s) < download.end_s:
+                    self._set_end(download, end_s)
+
+    def _cancel_ticket(self, download: _Download) -> None:
+        if (group := download.group) is not None:
+            download.group = None
+            del group.downloads[download], self._downloads_by_store[download.request.store_id]
+            if not group.downloads:
+                del self._groups[group.key]
+
+    def _check_again(self, downloads: Iterable[_Download]) -> None:
+        """Let the core answer each download, or issue a new ticket."""
+        for download in dict.fromkeys(downloads):
+            self._cancel_ticket(download)
+            self._queue.append(download)
+        self._forward_queued()
+
+    def _send_query(self, revision: Revision) -> None:
+        groups, sent_s = list(self._groups.values()), time.monotonic()
+        self._revision, may_wait = revision, all(group.revision == revision for group in groups)
+        query = HoldQuery(revision, [group.key for group in groups], may_wait)
+        self._forward(query, lambda response: self._receive_report(groups, sent_s, response))
+
+    def _receive_report(self, groups: list[_Group], sent_s: float, response: Response) -> None:
+        self._revision = None
+        if response.status != TICKET_STATUS:  # The refusal sends the stores to another replica.
+            for download in list(self._downloads_by_store.values()):
+                self._cancel_ticket(download)
+                self._writes.append((download, response))
+            return
+        report = decode_message(response.body, HoldReport)
+        held = self._downloads_by_store
+        changed_ids = held if report.changed_store_ids is None else report.changed_store_ids
+        self._check_again([held[store_id] for store_id in changed_ids if store_id in held])
+        for group, group_report in zip(groups, report.groups, strict=True):
+            group.revision = report.revision
+            self._apply_group_report(group, group_report, sent_s + report.waited_s)
+        self._queue_heartbeats()
+        if self._groups:
+            self._send_query(report.revision)
+
+    def _apply_group_report(self, group: _Group, report: GroupReport, confirmed_s: float) -> None:
+        if not report.has_ended:
+            self._update_model(group, report.estimates_tag)
+        elif report.notice is None:
+            self._check_again(group.downloads)
+        else:
+            for download in list(group.downloads):
+                self._cancel_ticket(download)
+                held_s = encode_message(max(0.0, confirmed_s - download.start_s))
+                self._writes.append((download, Response(200, report.notice + held_s)))
+
+    def _queue_heartbeats(self) -> None:
+        """A heartbeat that would be late with the next report is sent with this one."""
+        now_s = time.monotonic()
+        for download in list(self._heartbeat_timers.pop_due_downloads(now_s + MAX_REPORT_INTERVAL_S)):
+            if (hold := download.request.hold) is not None:
+                self._heartbeat_timers.add_timer(now_s + hold.heartbeat_s, download)
+                self._writes.append((download, None))
+
+    def _write_reply(self, download: _Download, response: Response | None) -> None:
+        if response is not None:
+            download.is_finished = True
+            self.count -= 1
+            download.stream.write_response(response)
+        elif not download.is_finished:
+            download.stream.write_heartbeat()

@@ -1,0 +1,51 @@
+"""What an ingress worker and the core tell each other about held downloads. The core keeps nothing about a hold."""
+
+from typing import NamedTuple
+
+import msgspec
+
+TICKET_STATUS = 103
+"""The `Response` to a download that may wait has an encoded `HoldTicket`, and that to a `HoldQuery` a `HoldReport`."""
+
+
+class Revision(NamedTuple):
+    """While it stays the same, no change of the state ends a hold."""
+
+    epoch: int
+    settings_revision: int
+    estimates_revision: int
+
+
+class HoldTicket(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The store is authenticated, and has the current catalogue. Times count from the request's arrival."""
+
+    revision: Revision
+    group: bytes
+    """Equal for the stores that the same change of the catalogue gives the same reply. Only the core decodes it."""
+    estimates_tag: bytes
+    """Of the group's current model."""
+    duration_s: float
+
+
+class HoldQuery(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=-2):
+    revision: Revision
+    groups: list[bytes]
+    may_wait: bool
+    """Whether every group was checked at `revision`. The core then delays its report until that changes, briefly."""
+
+
+class GroupReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    estimates_tag: bytes
+    has_ended: bool = False
+    notice: bytes | None = None
+    """The shared reply that ends the holds, without its last field, `held_s`. Otherwise the core answers each one."""
+
+
+class HoldReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Follows a quorum read that began `waited_s` after the query arrived."""
+
+    revision: Revision
+    waited_s: float
+    groups: list[GroupReport]
+    changed_store_ids: list[str] | None
+    """The stores whose settings have changed since the query's revision. None if that is unknown."""
