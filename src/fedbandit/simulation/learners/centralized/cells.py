@@ -51,7 +51,7 @@ RESIDUAL, PRECISION, CURVATURE, ZERO_SCORE, RESIDUAL_ROW_COUNT = range(5)
 class Tuning(NamedTuple):
     """A tuple, because compiled code cannot see a changed global."""
 
-    bonus_scale: float = 0.95
+    bonus_scale: float = 0.88
     horizon_scale: float = 0.6
     skew: float = 1.2
     drift_horizon_scale: float = 0.35

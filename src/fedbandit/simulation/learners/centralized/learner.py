@@ -37,7 +37,7 @@ FUTURE_TIMES = np.array([0.12, 0.25, 0.5, 1.0, 2.0])
 PROBE_HORIZON_DELAYS = 0.6
 """In median delays: the time constant after which later probes could have supplied the same information."""
 LATE_HORIZON_DELAYS = 2.0
-CHAIN_DRIFT_SHARE = 0.1
+CHAIN_DRIFT_SHARE = 0.3
 """Of the chain's drift, the share that shortens the stores' horizon."""
 NICHE_SEARCH_REDEMPTIONS = 100.0
 """By store: the search for niches is spread over this many."""
