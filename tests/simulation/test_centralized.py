@@ -41,6 +41,22 @@ def test_it_imports_nothing_of_the_products_learner():
     assert "fedbandit.simulation.population" not in modules
 
 
+@pytest.mark.parametrize(
+    ("name", "store_count", "settings", "expected_regret"),
+    [
+        ("store-types", 600, {"end_s": DAY_S}, 69.84),
+        ("random-chain", 600, {"end_s": 3 * DAY_S}, 43.24),
+        ("retail-hard", 300, {"end_s": 8 * DAY_S, "redemption_delay_s": 4 * DAY_S}, 74.67),
+        ("retail-weekly", 300, {"end_s": 8 * DAY_S, "redemption_delay_s": 4 * DAY_S, "eligibility": 0.1}, 47.92),
+    ],
+)
+def test_its_results_are_frozen(name, store_count, settings, expected_regret):
+    """The published ratios and benchmarks/regret/baselines.csv depend on them."""
+    workload = generate_workload(name, store_count, seed=1)
+    result = simulate_learner(workload, "centralized", Settings(max_step_s=HOUR_S, **settings))
+    assert result.regret.mean() == pytest.approx(expected_regret, rel=0.005)
+
+
 def test_stores_that_serve_their_best_offers_bias_neither_means_nor_variances():
     workload = generate_workload("launch-day", STORE_COUNT)
     learner = fit_workload(workload, end_s=8 * HOUR_S)
@@ -109,7 +125,6 @@ def test_offers_can_end_before_the_first_redemption_is_reported():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="it has 1.06 times that regret")
 def test_regret_on_similar_stores_is_at_most_that_of_the_first_release():
     ratios = []
     for seed, release_regret in enumerate(RELEASE_REGRET_BY_SEED):

@@ -55,12 +55,12 @@ class Tuning(NamedTuple):
     horizon_scale: float = 0.6
     skew: float = 1.2
     drift_horizon_scale: float = 0.35
-    batch_growth: float = 0.03
+    batch_growth: float = 0.02
     rise_over_best: float = 1.5
     min_rise: float = 2.5
     test_scale: float = 0.08
     test_end_ratio: float = 0.3
-    switch_odds: float = 20.0
+    switch_odds: float = 10.0
     high_size: float = 8.0
 
 

@@ -28,7 +28,7 @@ PRIOR_DEGREES_OF_FREEDOM = 3.0
 MIN_VARIANCE = 1e-4
 MIN_STORE_VARIANCE = 0.0015
 """With less, the factors absorb what the model misses, and the iteration diverges."""
-OFFER_SPREAD_PRECISION = 10.0
+OFFER_SPREAD_PRECISION = 20.0
 """Of one offer's variance between stores, relative to the common one."""
 MIN_ZERO_SHARE, ZERO_Z_SCORE = 1e-3, 3.0
 VARIANCE_STEP = 0.5

@@ -28,20 +28,20 @@ MIN_VARIANCE_REDEMPTIONS = 10.0
 """By offer. With fewer, single redemptions look like evidence of large variances."""
 MAX_HORIZON_S = 28 * DAY_S
 MAX_PROBE_GROWTH = 0.6
-SELF_LEARNING_COUNT = 1.0
+SELF_LEARNING_COUNT = 2.0
 """The redemptions, times an offer's spread, after which a store depends little on the chain's mean."""
 EXPLOITED_SPREAD_SHARE = 0.5
 PROBE_COST_SCALE = 1.0
 FUTURE_TIMES = np.array([0.12, 0.25, 0.5, 1.0, 2.0])
 """In median delays: when the reports of a probe are valued."""
-PROBE_HORIZON_DELAYS = 0.6
+PROBE_HORIZON_DELAYS = 0.7
 """In median delays: the time constant after which later probes could have supplied the same information."""
 LATE_HORIZON_DELAYS = 2.0
-CHAIN_DRIFT_SHARE = 0.3
+CHAIN_DRIFT_SHARE = 0.6
 """Of the chain's drift, the share that shortens the stores' horizon."""
 NICHE_SEARCH_REDEMPTIONS = 100.0
 """By store: the search for niches is spread over this many."""
-MODEL_ERROR_VARIANCE = 0.02
+MODEL_ERROR_VARIANCE = 0.008
 SETTLING_S = 1800.0
 """An offer's outcomes measure change only this long after its first ones."""
 

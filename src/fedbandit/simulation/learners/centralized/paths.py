@@ -6,7 +6,7 @@ from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.simulation.learners.centralized.columns import move_columns
 
 DRIFT_VARIANCES_PER_DAY = np.array([1e-6, 1e-4, 1e-3, 5e-3, 3e-2])
-DRIFT_PROBABILITIES = np.array([0.6, 0.2, 0.14, 0.05, 0.01])
+DRIFT_PROBABILITIES = np.array([0.4, 0.25, 0.2, 0.12, 0.03])
 DRIFT_SWITCHES_PER_DAY = 0.02
 SHOCK_VARIANCES = np.array([0.0, 0.002, 0.015, 0.1])
 """A shock moves all cells of one row at once. The first entry stands for none."""

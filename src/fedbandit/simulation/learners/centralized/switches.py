@@ -16,7 +16,7 @@ RELAXATION_DAYS = 3.0
 """The time constant with which a cell's likelihood ratios return to 1."""
 NICHE_SHARE, NICHE_PROBABILITY = 0.02, 0.01
 """The share of the stores in a typical niche, and the probability that an offer has one."""
-NICHE_SPREAD = 0.015
+NICHE_SPREAD = 0.012
 """Stores whose variance is far below this are unlikely to have niches."""
 RISE_HAZARD_PER_DAY = 2e-4
 """That an offer becomes the best for many stores."""
@@ -59,10 +59,10 @@ class Switches:
 
         `redemptions_per_day` is the chain's, and `progress` the share of the search for niches that is due.
         """
-        plausibility = spread**2 / (spread**2 + NICHE_SPREAD**2)
-        niche_gain = plausibility * NICHE_PROBABILITY * NICHE_SHARE * 0.5 * redemptions_per_day * remaining_days
+        plausibility = 1 / (1 + (NICHE_SPREAD / spread) ** 4)
+        niche_gain = NICHE_PROBABILITY * NICHE_SHARE * 0.5 * redemptions_per_day * remaining_days
         niche_counts = np.maximum(
-            progress * np.log1p(niche_gain * NICHE_SHARE) / NICHE_SHARE - self._niche_test_counts, 0
+            plausibility * progress * np.log1p(niche_gain * NICHE_SHARE) / NICHE_SHARE - self._niche_test_counts, 0
         )
         self._niche_test_counts += niche_counts
         tests_per_day = np.sqrt((0.02 + plausibility) * RISE_HAZARD_PER_DAY * 0.2 * redemptions_per_day)
