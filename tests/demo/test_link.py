@@ -54,10 +54,10 @@ def test_reply_waits_until_the_store_has_served_the_earlier_checkouts():
     assert cursor.time_s >= start_s
 
 
-def test_store_clock_stays_between_the_start_and_the_next_checkout():
+def test_store_clock_runs_until_the_next_checkout():
     now_s = time.time()
-    assert StoreClock(start_s=now_s - 90, cursor=CheckoutCursor(now_s - 50)).get_time_s() == now_s - 50
-    assert StoreClock(start_s=now_s + 9e3, cursor=CheckoutCursor(now_s + 9e3)).get_time_s() == now_s + 9e3
+    assert StoreClock(cursor=CheckoutCursor(now_s - 50)).get_time_s() == now_s - 50
+    assert now_s <= StoreClock(cursor=CheckoutCursor(now_s + 9e3)).get_time_s() <= time.time()
 
 
 @pytest.mark.parametrize(("changes", "expected_count"), [({"outages": ((50, 9_000),)}, 0), ({"reply_loss": 1}, 1)])

@@ -40,8 +40,11 @@ class Traffic(msgspec.Struct, array_like=True):
         return has_enough_checkouts and self.recent_unspent_count < MIN_UNSPENT_SHARE * self.recent_count
 
     def update_rate(self, now_s: float) -> None:
-        """Advance an exponentially weighted rate with a time constant of one day."""
-        age = max(0.0, now_s - self.updated_s) / DAY_S
+        """Advance an exponentially weighted rate with a time constant of one day.
+
+        The time before the first checkout does not count, because a store is set up long before its campaign starts.
+        """
+        age = max(0.0, now_s - self.updated_s) / DAY_S if self.checkout_count else 0.0
         decay, mean_weight = math.exp(-age), -math.expm1(-age) / age if age else 1.0
         self.weighted_count = self.weighted_count * decay + mean_weight * (self.checkout_count - self.updated_count)
         self.weighted_duration_s = self.weighted_duration_s * decay + mean_weight * age * DAY_S

@@ -69,14 +69,13 @@ class CheckoutCursor:
 class StoreClock(Clock):
     """Shows the client each checkout at its scheduled time, also when the process is behind the campaign's clock.
 
-    It stands at `start_s` until then, or the client would count the wait as time without customers.
+    It runs before the campaign too. A step's padding ends by this clock, so a store would otherwise send no request.
     """
 
-    start_s: float
     cursor: CheckoutCursor
 
     def get_time_s(self) -> float:
-        return max(self.start_s, min(Clock.get_time_s(self), self.cursor.time_s))
+        return min(Clock.get_time_s(self), self.cursor.time_s)
 
     def get_monotonic_s(self) -> float:
         return self.get_time_s()

@@ -83,7 +83,7 @@ class SimulatedStore:
         self._stall_meter = StallMeter(self._record_stall)
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
-        clock = StoreClock(self._clock.scale, self._clock.origin_s, start_s=self._start.start_s, cursor=self._cursor)
+        clock = StoreClock(self._clock.scale, self._clock.origin_s, cursor=self._cursor)
         client_class = _create_client_class(self._recorder.history)
         with client_class(self._config, state_directory, clock=clock, transport=self._link) as self._client:
             for period in generate_periods(self._plan, self._start):
