@@ -17,6 +17,7 @@ from fedbandit.coordinator.aggregation.holding import HeldUploads
 from fedbandit.coordinator.estimates.publisher import publish_estimates
 from fedbandit.coordinator.operator_changes.change_api import build_change_reply, check_new_command
 from fedbandit.coordinator.operator_changes.changes import ChangeReply
+from fedbandit.coordinator.reporting.forwarding import ReportForwarder
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror
 from fedbandit.coordinator.serving import store_api
 from fedbandit.coordinator.serving.clock_reporter import ClockReporter
@@ -60,6 +61,7 @@ class Coordinator:
         self.clock = clock
         self.routes = routes
         self.response_counts: Counter[int] = Counter()
+        self.reports = ReportForwarder(group_commit, config)
         self._status_reporter = StatusReporter(config)
         self._settings_mirror = SettingsMirror(group_commit, config)
         self._machine = group_commit.replicated.machine
@@ -74,6 +76,10 @@ class Coordinator:
     def state(self) -> CoordinatorState:
         """The state changes at every `await`. Its accounts, contacts and catalogue are immutable values."""
         return self._machine.state
+
+    @property
+    def round_count(self) -> int:
+        return self.group_commit.round_count
 
     @property
     def is_ready(self) -> bool:
@@ -94,6 +100,7 @@ class Coordinator:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._settings_mirror.run())
             tasks.create_task(self._clock_reporter.run())
+            tasks.create_task(self.reports.run())
             tasks.create_task(self._held_uploads.run())
             tasks.create_task(self._hold_reporter.run())
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))

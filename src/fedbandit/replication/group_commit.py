@@ -15,7 +15,7 @@ from typing import Generic
 import msgspec
 
 from fedbandit.protocol.codec import encode_message
-from fedbandit.replication.log import MAX_RECORD_BYTES, Log, LogUnavailableError, Snapshot
+from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, Log, LogUnavailableError, Snapshot
 from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record, ReplicatedState, encode_record
 
 logger = logging.getLogger(__name__)
@@ -64,6 +64,8 @@ class GroupCommit(Generic[MachineT]):
         self.is_available = False
         """Whether the last round reached a quorum."""
         self.round_count = 0
+        self.log_listeners: list[Callable[[Snapshot | Entry], None]] = []
+        """Each is called with every item of the log, directly after it was applied."""
         self._replica_name = replica_name
         self._encoded_commands = bytearray()
         """A command is encoded when it arrives, while it is in the CPU's cache."""
@@ -146,6 +148,8 @@ class GroupCommit(Generic[MachineT]):
                 self._logged_bytes += len(item.record) + ENTRY_OVERHEAD_BYTES
                 if self._logged_bytes > self._get_log_limit_bytes():
                     self._is_snapshot_due.set()
+            for listener in self.log_listeners:
+                listener(item)
             self._has_advanced.set()
 
     async def _run_rounds(self) -> None:

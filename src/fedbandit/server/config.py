@@ -20,6 +20,7 @@ from fedbandit.replication.state_machine import MachineT
 from fedbandit.server.https import Listener
 
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
+DEFAULT_REPORT_PROCESS_SIZE = 20_000
 DEFAULT_MAX_DOWNTIME_DAYS = 7.0
 MAX_DEFAULT_WORKER_COUNT = 4
 LOG_REQUESTS_PER_ROUND = 1.25
@@ -42,6 +43,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     and descriptors (journal/bugs/n-slow-link.md)."""
     min_snapshot_interval_bytes: Annotated[int, Meta(ge=1)] = DEFAULT_SNAPSHOT_INTERVAL_BYTES
     """A snapshot replaces the log when the log exceeds both this size and the size of the last snapshot."""
+    min_report_process_size: Annotated[int, Meta(ge=0)] = DEFAULT_REPORT_PROCESS_SIZE
+    """From this many stores plus offers times segments on, a second process with a copy of the state runs reports."""
     settings_path: str = "settings.backup"
     """Where a coordinator's replica keeps a copy of the offers, stores and token hashes, for a restore."""
     max_downtime_days: Annotated[float, Meta(gt=0)] = DEFAULT_MAX_DOWNTIME_DAYS

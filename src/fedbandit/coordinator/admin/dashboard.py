@@ -23,6 +23,8 @@ from fedbandit.coordinator.admin.offer_reports import (
 from fedbandit.coordinator.admin.rankings import Rankings, ReportSource, build_rankings, capture_source, estimate_gain
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
 from fedbandit.coordinator.admin.tokens import derive_token
+from fedbandit.coordinator.reporting.dispatch import register_report
+from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.results.combination import ReportSizeError
 from fedbandit.coordinator.results.tables import CHAIN, SERVED_SHARE
 from fedbandit.coordinator.service import Coordinator
@@ -34,6 +36,8 @@ from fedbandit.server.http import BASIC_CHALLENGE, HttpRequest, Response, build_
 
 HTML_TYPE = "text/html; charset=utf-8"
 MAX_ROW_COUNT = 100
+MAX_READ_COUNT = 3_000_000
+"""The stored rates that listing every segment's leader may need, which take about a second."""
 MAX_MISSED_TICK_COUNT = 4
 """A healthy replica reports its clock to the log once a second. It counts as down after this many missed reports."""
 
@@ -71,19 +75,21 @@ def serve_viewers(handler: Handler) -> Handler:
 
 
 @serve_viewers
-async def get_overview(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = handlers.parse_query(request, schema.DashboardQuery), coordinator.state
-    replica_names = [member.name for member in coordinator.config.replication.members]
-    context = await describe_campaign(state, _convert_query(query), coordinator.clock.scale) | {
+@register_report()
+async def get_overview(context: ReportContext, request: HttpRequest) -> Response:
+    query, state = handlers.parse_query(request, schema.DashboardQuery), context.state
+    replica_names = [member.name for member in context.config.replication.members]
+    values = await describe_campaign(state, _convert_query(query), context.clock.scale) | {
         "replica_states": _describe_replicas(state, replica_names),
         "dates": query,
     }
-    return render_page("overview.html", replica=coordinator.build_status(), **context)
+    return render_page("overview.html", replica=context.build_status(), **values)
 
 
 @serve_viewers
-async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = handlers.parse_query(request, schema.StoresQuery), coordinator.state
+@register_report()
+async def get_stores(context: ReportContext, request: HttpRequest) -> Response:
+    query, state = handlers.parse_query(request, schema.StoresQuery), context.state
     if query.store_id and query.store_id not in state.accounts:
         query = replace(query, store_id=query.store_id.strip())
     handlers.check_key(state.accounts, "store_id", query.store_id)
@@ -92,8 +98,8 @@ async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response
         records += batch
         if len(records) > MAX_ROW_COUNT:
             break
-    context = {"query": query, "records": records[:MAX_ROW_COUNT], "is_truncated": len(records) > MAX_ROW_COUNT}
-    return render_page("stores.html", replica=coordinator.build_status(), time_s=state.time_ms / 1000, **context)
+    values = {"query": query, "records": records[:MAX_ROW_COUNT], "is_truncated": len(records) > MAX_ROW_COUNT}
+    return render_page("stores.html", replica=context.build_status(), time_s=state.time_ms / 1000, **values)
 
 
 @serve_viewers
@@ -105,7 +111,7 @@ async def describe_campaign(
     state: CoordinatorState, query: schema.ResultsQuery, clock_scale: float = 1.0
 ) -> dict[str, Any]:
     """Return the overview's values, with the offers and the chart of `query.segment`."""
-    source, totals = capture_source(state), capture_totals(state, query)
+    source, totals = capture_source(state)._replace(max_read_count=MAX_READ_COUNT), capture_totals(state, query)
     chain = await build_chain_status(state, clock_scale)
     return await asyncio.to_thread(_describe_results, source, query, totals) | {"chain": chain}
 

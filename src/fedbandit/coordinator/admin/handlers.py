@@ -1,4 +1,4 @@
-"""Handlers of the admin routes. They run in the core, between the stores' requests."""
+"""Handlers of the admin routes. They run in the core, except for a large chain's reports."""
 
 import asyncio
 import hmac
@@ -19,6 +19,8 @@ from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.operator_changes.change_api import check_new_command
 from fedbandit.coordinator.operator_changes.changes import ChangeSummary, SetTime
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
+from fedbandit.coordinator.reporting.dispatch import register_report
+from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_file import encode_settings
 from fedbandit.coordinator.results.tables import CHAIN
@@ -47,8 +49,9 @@ BINARY_TYPE = "application/octet-stream"
 METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
-async def get_status(coordinator: Coordinator, request: HttpRequest) -> Response:
-    return build_json_response(await build_chain_status(coordinator.state, coordinator.clock.scale))
+@register_report(is_essential=True)
+async def get_status(context: ReportContext, request: HttpRequest) -> Response:
+    return build_json_response(await build_chain_status(context.state, context.clock.scale))
 
 
 async def get_position(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -63,24 +66,28 @@ async def get_offers(coordinator: Coordinator, request: HttpRequest) -> Response
     return build_json_response(coordinator.state.catalogue)
 
 
-async def get_totals(coordinator: Coordinator, request: HttpRequest) -> Response:
-    return build_json_response(await build_chain_totals(coordinator.state))
+@register_report()
+async def get_totals(context: ReportContext, request: HttpRequest) -> Response:
+    return build_json_response(await build_chain_totals(context.state))
 
 
-async def get_stores(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = parse_query(request, schema.StoresQuery), coordinator.state
+@register_report()
+async def get_stores(context: ReportContext, request: HttpRequest) -> Response:
+    query, state = parse_query(request, schema.StoresQuery), context.state
     check_key(state.accounts, "store_id", query.store_id)
     return await _export_records("stores", query.format, schema.StoreRecord, iterate_store_records(state, query))
 
 
-async def get_estimates(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = parse_query(request, schema.ResultsQuery), coordinator.state
+@register_report()
+async def get_estimates(context: ReportContext, request: HttpRequest) -> Response:
+    query, state = parse_query(request, schema.ResultsQuery), context.state
     check_key([CHAIN, *state.segments], "segment", query.segment)
     return await _export_records("estimates", query.format, schema.OfferEstimate, iterate_estimates(state, query))
 
 
-async def get_gains(coordinator: Coordinator, request: HttpRequest) -> Response:
-    query, state = parse_query(request, schema.ResultsQuery), coordinator.state
+@register_report()
+async def get_gains(context: ReportContext, request: HttpRequest) -> Response:
+    query, state = parse_query(request, schema.ResultsQuery), context.state
     check_key([CHAIN, *state.segments], "segment", query.segment)
     return await _export_records("gains", query.format, schema.GainEstimate, iterate_gains(state, query))
 
@@ -139,12 +146,18 @@ async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Respons
     if not hmac.compare_digest(request.token_hash, hash_token(derive_token(state.admin_token_hash, "metrics"))):
         message = "the metrics token is missing or wrong; `fedbandit token metrics` prints it"
         raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, message))
+    return await _encode_metrics(coordinator, request)
+
+
+@register_report()
+async def _encode_metrics(context: ReportContext, request: HttpRequest) -> Response:
+    state = context.state
     scrape = Scrape(
-        clock_offset_s=coordinator.clock.get_time_s() - state.time_ms / 1000,
-        chain=await build_chain_status(state, coordinator.clock.scale),
-        replica=coordinator.build_status(),
-        round_count=coordinator.group_commit.round_count,
-        response_counts=coordinator.response_counts,
+        clock_offset_s=context.clock.get_time_s() - state.time_ms / 1000,
+        chain=await build_chain_status(state, context.clock.scale),
+        replica=context.build_status(),
+        round_count=context.round_count,
+        response_counts=context.response_counts,
     )
     return build_operator_response(scrape.encode_metrics(), METRICS_TYPE)
 

@@ -1,0 +1,87 @@
+"""The report process: applies the log entries that the core forwards, and runs the handlers of the reports."""
+
+import asyncio
+import importlib
+import logging
+import socket
+from collections import Counter
+
+from fedbandit.coordinator.reporting.dispatch import REPORT_HANDLERS
+from fedbandit.coordinator.reporting.messages import ReportJob, ReportReply, ReportRequest
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.protocol.errors import InputError, ProtocolError
+from fedbandit.protocol.host_tuning import lower_priority
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.replication.state_machine import ReplicatedState
+from fedbandit.server.channel import Channel
+from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.http import Response
+from fedbandit.server.overload import reduce_garbage_collection
+from fedbandit.server.replica_status import ReplicaStatus
+
+logger = logging.getLogger(__name__)
+
+NICENESS = 5
+ROUTES_MODULE_NAME = "fedbandit.coordinator.admin.routes"
+"""Importing it registers every report."""
+
+
+class _Context:
+    """The `ReportContext` of one request."""
+
+    def __init__(self, config: ReplicaConfig, machine: CoordinatorMachine, report: ReportRequest) -> None:
+        self.config, self.clock = config, config.clock
+        self.round_count, self.response_counts = report.round_count, Counter(report.response_counts)
+        self._machine, self._replica = machine, report.replica
+
+    @property
+    def state(self) -> CoordinatorState:
+        return self._machine.state
+
+    def build_status(self) -> ReplicaStatus:
+        return self._replica
+
+
+def apply_job(replicated: ReplicatedState[CoordinatorMachine], job: ReportJob) -> None:
+    if job.snapshot is not None:
+        replicated.restore_snapshot(job.snapshot)
+    for entry in job.entries:
+        replicated.apply_entry(entry)
+    if replicated.position != job.position:
+        raise RuntimeError(f"the report process is at position {replicated.position}, expected {job.position}")
+
+
+async def _run_report(job_id: int, context: _Context, report: ReportRequest) -> ReportReply:
+    try:
+        return ReportReply(job_id, await REPORT_HANDLERS[report.handler_name](context, report.request))
+    except RefusedError as error:
+        return ReportReply(job_id, refusal=error.refusal)
+    except (InputError, ProtocolError) as error:
+        return ReportReply(job_id, refusal=Refusal(RefusalCode.MALFORMED, str(error)))
+    except Exception:
+        logger.exception("the report %s failed", report.handler_name)
+        return ReportReply(job_id, Response(500, b"internal error\n", [("content-type", "text/plain")]))
+
+
+async def run_reporter(connection: socket.socket, settings: ReplicaConfig) -> None:
+    """An exception in `apply_job` closes the channel, and the core starts a new process."""
+    lower_priority(NICENESS)
+    importlib.import_module(ROUTES_MODULE_NAME)
+    reduce_garbage_collection()
+    replicated = ReplicatedState(CoordinatorMachine())
+
+    async def answer_report(job_id: int, report: ReportRequest) -> None:
+        channel.send(await _run_report(job_id, _Context(settings, replicated.machine, report), report))
+
+    def receive_job(job: ReportJob) -> None:
+        apply_job(replicated, job)
+        if job.report is None:
+            channel.send(ReportReply(job.job_id))
+        else:
+            tasks.create_task(answer_report(job.job_id, job.report))
+
+    async with asyncio.TaskGroup() as tasks:
+        channel: Channel = Channel(ReportJob, receive_job)
+        await channel.connect(connection)
+        await channel.closed.wait()
