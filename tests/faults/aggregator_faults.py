@@ -32,7 +32,7 @@ def _choose_used_members(system: System, random_source: random.Random) -> tuple[
     paths = sorted(system.fleet.stores[0].assignment.history_directory.glob("store-*"))
     paths = random_source.sample(paths, min(len(paths), 8))
     history = History(itertools.islice(events.read_events(path), MAX_READ_EVENT_COUNT) for path in paths)
-    increments = [r.increment for r in history.releases.values() if r.increment.envelope and r.acknowledged_uploads]
+    increments = [r.increment for r in history.increments.values() if r.increment.envelope and r.acknowledged_uploads]
     increments = random_source.sample(increments, min(len(increments), random_source.randint(1, MAX_MEMBER_COUNT)))
     return tuple(CohortMember(MaskTerms.from_increment(increment), increment.envelope) for increment in increments)
 

@@ -11,7 +11,7 @@ from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.messages import Grant, ReserveRequest, UploadRequest
 from fedbandit.protocol.view import ViewVersion
 from tests.faults import events
-from tests.faults.history import Exchange, History, ProcessRecord, Release, group_by
+from tests.faults.history import Exchange, History, ProcessRecord, SealedIncrement, group_by
 
 
 class Copies:
@@ -46,18 +46,18 @@ class Copies:
             each for each in reservations[len(inherited) :] if each.request.digest in other_digests
         ]
 
-    def is_lost(self, release: Release) -> bool:
-        """Return whether the last epoch began without `release`, and no store can send it again.
+    def is_lost(self, sealed: SealedIncrement) -> bool:
+        """Return whether the last epoch began without `sealed`, and no store can send it again.
 
         A copy from before the first upload cannot know that the increment has left the store, and may withhold it.
         """
         epoch = max(self._restores, default=None)
-        versions = [upload.reply.acknowledgement.merged_version for upload in release.acknowledged_uploads]
+        versions = [upload.reply.acknowledgement.merged_version for upload in sealed.acknowledged_uploads]
         if epoch is None or any(each.epoch == epoch or self._includes_version(epoch, each) for each in versions):
             return False
-        lineages = self.get_lineages(release.increment.store_id)
+        lineages = self.get_lineages(sealed.increment.store_id)
         holders = {
-            lineage for lineage in lineages if release.digest in self._list_first_requests(lineage, UploadRequest)
+            lineage for lineage in lineages if sealed.digest in self._list_first_requests(lineage, UploadRequest)
         }
         return bool(holders) and holders <= self._discarded_lineages
 

@@ -82,7 +82,7 @@ class Exchange:
 
 
 @dataclass(slots=True)
-class Release:
+class SealedIncrement:
     """Sealed bytes that left a store, with every upload of them in the order of sending."""
 
     digest: bytes
@@ -173,24 +173,26 @@ class History:
         return {store.store_id: store for store in self.get_events(events.StoreEnrolled)}
 
     @cached_property
-    def releases(self) -> dict[bytes, Release]:
+    def increments(self) -> dict[bytes, SealedIncrement]:
         """By digest, in the order of first sending."""
-        releases = {}
+        increments = {}
         for exchange in self.exchanges:
             if isinstance(exchange.request, UploadRequest):
                 digest = compute_digest(exchange.request.sealed_bytes)
-                if digest not in releases:
-                    releases[digest] = Release(digest, decode_message(exchange.request.sealed_bytes, Increment))
-                releases[digest].uploads.append(exchange)
-        return releases
+                if digest not in increments:
+                    increments[digest] = SealedIncrement(
+                        digest, decode_message(exchange.request.sealed_bytes, Increment)
+                    )
+                increments[digest].uploads.append(exchange)
+        return increments
 
     @cached_property
-    def releases_by_store(self) -> dict[str, list[Release]]:
-        return group_by(self.releases.values(), lambda release: release.increment.store_id)
+    def increments_by_store(self) -> dict[str, list[SealedIncrement]]:
+        return group_by(self.increments.values(), lambda sealed: sealed.increment.store_id)
 
     @cached_property
     def masked_segments(self) -> set[str]:
-        return {self.stores[r.increment.store_id].segment for r in self.releases.values() if r.increment.envelope}
+        return {self.stores[r.increment.store_id].segment for r in self.increments.values() if r.increment.envelope}
 
     @cached_property
     def lineages(self) -> dict[str, list[ProcessRecord]]:

@@ -1,7 +1,7 @@
 """Planners that seal several increments per second, and mark each with the shared decisions that it holds.
 
 Invariant: a plan's ID is stored in the state directory before its first decision, so backups and clones carry the ID
-along with the decisions. It is the increment's `slot_id`, so two different increments with equal `slot_id` release the
+along with the decisions. It is the increment's `slot_id`, so two different increments with equal `slot_id` contain the
 same decisions. At a store with customer keys, each kind of customer gets an offer of its own, so the public decision
 counts show whose checkouts an increment holds.
 """

@@ -290,7 +290,7 @@ PLANTED_BUGS = {
         "link_lost_replies", "check_increment_is_noised_once", uploader_class=RedrawingUploader
     ),
     "budget-charged-late": PlantedBug(
-        "link_lost_requests", "check_budget_is_charged_before_release", _charge_budget_late
+        "link_lost_requests", "check_budget_is_charged_before_upload", _charge_budget_late
     ),
     "ungated-start": PlantedBug(
         "start_majority_without_newest_log", "check_totals", _start_without_gate, replica_count=3

@@ -24,7 +24,7 @@ def build_report(history: History) -> dict:
     examples = group_by(violations, lambda violation: violation.checker)
     return {
         "request_count": len(history.exchanges),
-        "acknowledged_count": sum(bool(release.acknowledged_uploads) for release in history.releases.values()),
+        "acknowledged_count": sum(bool(sealed.acknowledged_uploads) for sealed in history.increments.values()),
         "held_reply_count": sum(exchange.held_s > 0 for exchange in history.exchanges),
         "terminal_decision_count": len(history.get_events(events.TerminalDecided)),
         "fault_count": sum(len(event.fault_names) for event in rounds),

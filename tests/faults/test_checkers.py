@@ -51,7 +51,7 @@ def replace_in_reply(exchange, field, **changes):
 
 
 def get_retry(history):
-    return next(release for release in history.releases.values() if len(release.uploads) > 1).uploads[-1]
+    return next(sealed for sealed in history.increments.values() if len(sealed.uploads) > 1).uploads[-1]
 
 
 def get_last_upload(history):
@@ -64,7 +64,7 @@ def replace_last_decision(history, **changes):
 
 
 def replace_in_second_increment(history, field):
-    first, second, *_ = history.releases.values()
+    first, second, *_ = history.increments.values()
     second.increment = replace(second.increment, **{field: getattr(first.increment, field)})
 
 
@@ -133,7 +133,7 @@ def refuse_a_retry(history):
 
 @corrupt_for("check_granted_increments_are_delivered")
 def abandon_a_granted_increment(history):
-    del history.releases[history.get_exchanges(Grant)[0].reply.digest]
+    del history.increments[history.get_exchanges(Grant)[0].reply.digest]
 
 
 @corrupt_for("check_view_versions_never_decrease")
@@ -182,16 +182,16 @@ def move_the_logged_time_ahead(history):
 
 
 @corrupt_for("check_increment_is_noised_once")
-def release_two_payloads_for_one_sequence(history):
+def send_two_payloads_for_one_sequence(history):
     replace_in_second_increment(history, "sequence")
 
 
-@corrupt_for("check_contribution_is_released_once")
-def release_the_same_decisions_twice(history):
+@corrupt_for("check_contribution_is_sent_once")
+def send_the_same_decisions_twice(history):
     replace_in_second_increment(history, "slot_id")
 
 
-@corrupt_for("check_release_follows_grant")
+@corrupt_for("check_upload_follows_grant")
 def upload_without_a_grant(history):
     for grant in history.get_exchanges(Grant):
         if grant.reply.sequence == 1:
@@ -206,19 +206,19 @@ def lower_the_limit(history):
 
 @corrupt_for("check_keyless_decisions_are_declared")
 def hide_keyless_decisions(history):
-    release = list(history.releases.values())[-1]
-    release.increment = replace(release.increment, keyless_count=0)
+    sealed = list(history.increments.values())[-1]
+    sealed.increment = replace(sealed.increment, keyless_count=0)
 
 
 @corrupt_for("check_keyless_decisions_are_declared")
 def collect_keyless_decisions_for_a_day(history):
-    release = list(history.releases.values())[-1]
-    release.increment = replace(release.increment, evidence_start_s=release.increment.evidence_end_s - 86_400)
+    sealed = list(history.increments.values())[-1]
+    sealed.increment = replace(sealed.increment, evidence_start_s=sealed.increment.evidence_end_s - 86_400)
 
 
-@corrupt_for("check_budget_is_charged_before_release")
+@corrupt_for("check_budget_is_charged_before_upload")
 def charge_the_store_after_sending(history):
-    upload = list(history.releases.values())[-1].uploads[0]
+    upload = list(history.increments.values())[-1].uploads[0]
     upload.sent = replace(upload.sent, charged_cost=upload.sent.charged_cost - 1)
 
 
@@ -230,10 +230,10 @@ def reset_the_ledger(history):
 
 def replace_increments(history, get_values):
     """`get_values` maps the decision count, the noised count and the noised sum to a new count and sum."""
-    for release in history.releases.values():
-        rows = zip(release.increment.decision_counts, release.increment.unpack_values(), strict=True)
+    for sealed in history.increments.values():
+        rows = zip(sealed.increment.decision_counts, sealed.increment.unpack_values(), strict=True)
         values = pack_values(get_values(decision_count, *pair) for decision_count, pair in rows)
-        release.increment = replace(release.increment, noised_values=values)
+        sealed.increment = replace(sealed.increment, noised_values=values)
 
 
 def leave_budget(history, remaining_cost):
@@ -270,11 +270,11 @@ def refuse_an_affordable_reservation(history):
     grant.reply = Refusal(RefusalCode.BUDGET_EXHAUSTED, "", None, grant.version, grant.reply.ledger)
 
 
-@corrupt_for("check_contribution_is_released_once")
+@corrupt_for("check_contribution_is_sent_once")
 def keep_sealed_decisions_for_the_next_increment(history):
-    release = list(history.releases.values())[-1]
-    counts = tuple(count + 2 for count in release.increment.decision_counts)
-    release.increment = replace(release.increment, decision_counts=counts)
+    sealed = list(history.increments.values())[-1]
+    counts = tuple(count + 2 for count in sealed.increment.decision_counts)
+    sealed.increment = replace(sealed.increment, decision_counts=counts)
 
 
 @corrupt_for("check_distributed_increments_are_masked")
@@ -297,10 +297,10 @@ def ignore_a_lower_limit(history):
 
 @corrupt_for("check_budget_is_never_exceeded")
 def exceed_the_budget_with_a_clone_that_sends_before_an_earlier_grant(history):
-    *_, earlier, later = history.releases.values()
+    *_, earlier, later = history.increments.values()
     later.uploads[0].header = replace(later.uploads[0].header, lineage="clone")
-    history.releases[earlier.digest] = history.releases.pop(earlier.digest)
-    epsilon = (sum(release.increment.cost for release in history.releases.values()) - 100) / 1e9
+    history.increments[earlier.digest] = history.increments.pop(earlier.digest)
+    epsilon = (sum(sealed.increment.cost for sealed in history.increments.values()) - 100) / 1e9
     store_id = later.increment.store_id
     history.stores[store_id] = replace(history.stores[store_id], store_epsilon=epsilon)
 
@@ -503,8 +503,8 @@ def test_checkers_read_each_answer_of_a_repeated_resend(tmp_path, corrupt_reply,
 
 def test_unacknowledged_increments_may_be_merged(recorded_files):
     history = History(recorded_files)
-    for release in list(history.releases.values())[10:15]:
-        for upload in release.uploads:
+    for sealed in list(history.increments.values())[10:15]:
+        for upload in sealed.uploads:
             upload.reply = None
     assert "check_totals" not in {violation.checker for violation in find_violations(history)}
 

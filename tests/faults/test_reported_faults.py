@@ -58,12 +58,12 @@ def serve_customers(simulation, customer_count, rates=None):
 
 
 def run_until_upload(simulation, delivery):
-    """Run the store until it has sent an upload, which alone suffers `delivery`, and return the release."""
-    store, release_count = simulation.stores[0], len(simulation.build_history().releases)
+    """Run the store until it has sent an upload, which alone suffers `delivery`, and return the increment."""
+    store, increment_count = simulation.stores[0], len(simulation.build_history().increments)
     for _ in range(20):
         store.run_steps([delivery], path=UPLOAD_PATH)
-        if len(releases := simulation.build_history().releases) > release_count:
-            return list(releases.values())[-1]
+        if len(increments := simulation.build_history().increments) > increment_count:
+            return list(increments.values())[-1]
     raise AssertionError("the store sent no upload")
 
 
@@ -81,9 +81,9 @@ def test_retry_of_a_stored_write_gets_the_same_acknowledgement(simulation):
 
 def test_other_content_with_the_same_id_is_a_conflict(simulation):
     """Flower PR 7568."""
-    release = run_until_upload(simulation, Delivery.NORMAL)
-    forged = replace(release.increment, noised_values=bytes(len(release.increment.noised_values)))
-    request = replace(release.uploads[0].request, sealed_bytes=encode_message(forged))
+    sealed = run_until_upload(simulation, Delivery.NORMAL)
+    forged = replace(sealed.increment, noised_values=bytes(len(sealed.increment.noised_values)))
+    request = replace(sealed.uploads[0].request, sealed_bytes=encode_message(forged))
     _, body = simulation.answer_request(UPLOAD_PATH, encode_message(request))
     assert decode_message(body, Refusal).code is RefusalCode.CONFLICT
     assert get_acknowledged_sequence(simulation) > 1
@@ -94,7 +94,7 @@ def test_payload_survives_a_failed_upload(simulation, delivery):
     """Flower PR 7618."""
     digest = run_until_upload(simulation, delivery).digest
     get_acknowledged_sequence(simulation)
-    uploads = simulation.build_history().releases[digest].uploads
+    uploads = simulation.build_history().increments[digest].uploads
     assert len(uploads) == 2
     assert isinstance(uploads[1].reply, UploadReply)
 
@@ -152,10 +152,10 @@ def test_retiring_offers_does_not_shift_what_was_learned(trained_store):
 def test_late_data_is_accepted_without_an_error(simulation):
     """GrowthBook PR 3845."""
     store = simulation.stores[0]
-    release = run_until_upload(simulation, Delivery.LOST_REQUEST)
+    sealed = run_until_upload(simulation, Delivery.LOST_REQUEST)
     decision = store.client.select_offer()
     simulation.advance_time(3 * DAY_S)
     assert store.client.record_outcome(decision.decision_id, redeemed=True) is OutcomeResult.RECORDED
-    assert get_acknowledged_sequence(simulation) > release.increment.sequence
-    assert simulation.build_history().releases[release.digest].acknowledged_uploads
+    assert get_acknowledged_sequence(simulation) > sealed.increment.sequence
+    assert simulation.build_history().increments[sealed.digest].acknowledged_uploads
     assert store.client.get_status().last_error is None

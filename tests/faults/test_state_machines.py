@@ -278,7 +278,7 @@ def test_store_may_withhold_because_a_refused_increment_stays_charged():
     machine.teardown()
 
 
-def test_store_need_not_charge_an_increment_that_its_snapshot_releases_later():
+def test_store_need_not_charge_an_increment_that_its_snapshot_uploads_later():
     machine = CopiedStoreAndRestoredCoordinatorMachine()
     snapshot = machine.stores[0].copy_state()
     machine.stores[0].run_steps([Delivery.NORMAL] * 16)

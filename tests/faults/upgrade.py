@@ -93,7 +93,7 @@ def wait_for_uploads(history_directory: Path, is_distributed: bool) -> None:
     def has_uploads() -> bool:
         time.sleep(1)
         history = read_history(history_directory)
-        return count_phase_releases(history, is_distributed, [start_s])[1] > 0
+        return count_phase_increments(history, is_distributed, [start_s])[1] > 0
 
     wait_until(has_uploads, RECOVERY_TIMEOUT_S)
 
@@ -109,12 +109,12 @@ def change_offers(deployment_directory: Path, history_directory: Path, seed: int
             time.sleep(1)
 
 
-def count_phase_releases(history: History, is_distributed: bool, upgrade_times_s: list[float]) -> list[int]:
+def count_phase_increments(history: History, is_distributed: bool, upgrade_times_s: list[float]) -> list[int]:
     """Return the number of first acknowledgements before, between and after `upgrade_times_s`."""
     phases = Counter(
-        bisect.bisect(upgrade_times_s, release.acknowledged_uploads[0].received_s)
-        for release in history.releases.values()
-        if release.acknowledged_uploads and bool(release.increment.envelope) == is_distributed
+        bisect.bisect(upgrade_times_s, sealed.acknowledged_uploads[0].received_s)
+        for sealed in history.increments.values()
+        if sealed.acknowledged_uploads and bool(sealed.increment.envelope) == is_distributed
     )
     return [phases[index] for index in range(len(upgrade_times_s) + 1)]
 
@@ -177,7 +177,7 @@ def main(release_checkout: Path, store_count: int, seed: int, duration_s: float,
         with start_stores(deployment, stores, load, state, new_history) as system:
             inject_faults(system, RunOptions(seed=seed + 1, duration_s=duration_s, fault_names=LOAD_FAULT_NAMES))
     history = read_history(old_history, new_history)
-    counts = count_phase_releases(history, is_distributed, [aggregator_upgrade_s, upgrade_s, store_upgrade_s])
+    counts = count_phase_increments(history, is_distributed, [aggregator_upgrade_s, upgrade_s, store_upgrade_s])
     print(f"{privacy_mode} increments in each phase: {counts}")
     sys.exit(publish_report(build_report(history), None) or not all(counts))
 

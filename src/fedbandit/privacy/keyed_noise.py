@@ -1,4 +1,4 @@
-"""Discrete Laplace noise as a pseudorandom function of a secret seed, so that a repeated release has the same noise.
+"""Discrete Laplace noise as a pseudorandom function of a secret seed, so that a repeated batch has the same noise.
 
 The binary digits of a geometric variable with the ratio q are independent, and digit j is 1 with the probability
 1 / (1 + q ** -(2 ** j)). Each digit compares 128 bits of SHAKE-256 with that probability, so a value's distribution is

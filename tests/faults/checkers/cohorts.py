@@ -117,5 +117,5 @@ def _audit_batches(history: History, batches: list[tuple[Cohort, ...]]) -> Cohor
     if not batches:
         return CohortAudit()
     key = X25519PrivateKey.from_private_bytes(history.get_events(events.AggregatorStarted)[0].private_key)
-    increments = {digest: release.increment for digest, release in history.releases.items()}
+    increments = {digest: sealed.increment for digest, sealed in history.increments.items()}
     return audit_cohorts(list(itertools.chain(*batches)), increments, key)

@@ -15,13 +15,13 @@ _NEVER_EXPECTED_CODES = (RefusalCode.MALFORMED, RefusalCode.UNAUTHENTICATED, Ref
 
 def check_acknowledgements_agree(history: History) -> Iterator[str]:
     """Within an epoch, the same bytes always get the same acknowledgement, and it names those bytes."""
-    for release in history.releases.values():
-        for uploads in group_by(release.acknowledged_uploads, lambda upload: upload.version.epoch).values():
+    for sealed in history.increments.values():
+        for uploads in group_by(sealed.acknowledged_uploads, lambda upload: upload.version.epoch).values():
             acknowledgements = {upload.reply.acknowledgement for upload in uploads}
             if len(acknowledgements) > 1:
-                yield f"{release} was merged at each of {sorted(a.merged_version for a in acknowledgements)}"
-            if any((a.sequence, a.digest) != (release.increment.sequence, release.digest) for a in acknowledgements):
-                yield f"{release} received the acknowledgement of other bytes"
+                yield f"{sealed} was merged at each of {sorted(a.merged_version for a in acknowledgements)}"
+            if any((a.sequence, a.digest) != (sealed.increment.sequence, sealed.digest) for a in acknowledgements):
+                yield f"{sealed} received the acknowledgement of other bytes"
 
 
 def check_sequence_is_granted_once(history: History) -> Iterator[str]:
@@ -40,7 +40,7 @@ def check_retries_are_not_refused(history: History) -> Iterator[str]:
     for exchange in history.get_exchanges(Grant):
         grants.setdefault((exchange.reply.digest, exchange.version.epoch), exchange)
     attempts = [(e.request.digest, e) for e in history.exchanges if isinstance(e.request, ReserveRequest)]
-    attempts += [(digest, upload) for digest, release in history.releases.items() for upload in release.uploads]
+    attempts += [(digest, upload) for digest, sealed in history.increments.items() for upload in sealed.uploads]
     for digest, exchange in attempts:
         if exchange.refusal_code and not exchange.refusal_code.is_retryable and exchange.version:
             grant = grants.get((digest, exchange.version.epoch))
@@ -62,8 +62,8 @@ def check_granted_increments_are_delivered(history: History) -> Iterator[str]:
                 grants.pop(digest, None)
     for lineage in history.lineages:
         for digest, reservation in list(copies.list_reservations(lineage).items())[:-1]:
-            release = history.releases.get(digest)
-            if digest not in grants or (release and release.acknowledged_uploads):
+            sealed = history.increments.get(digest)
+            if digest not in grants or (sealed and sealed.acknowledged_uploads):
                 continue
             if not (copies.is_sequence_contested(digest) or _may_be_overdrawn(history, copies, grants[digest])):
                 sequence = reservation.request.sequence
@@ -74,7 +74,7 @@ def _may_be_overdrawn(history: History, copies: Copies, grants: list[Exchange]) 
     """A store withholds an unsent increment if its grant shows a lower limit, or another copy's charges above it."""
     grant = ([each for each in grants if each.returned] or grants)[-1]  # A delayed request's reply reaches no store.
     store = history.stores[grant.store_id]
-    if grant.reply.digest in history.releases:
+    if grant.reply.digest in history.increments:
         return False
     if copies.has_restore_and_copy(store.store_id, grant.received_s):
         return True

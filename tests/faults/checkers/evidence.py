@@ -15,9 +15,9 @@ VALUE_COLUMNS = ["decision_count", "noised_count", "noised_sum"]
 def check_evidence_rows(history: History) -> Iterator[str]:
     """The estimator's rows sum to the totals, none is repeated, and each unmasked one is what its store sent."""
     sent_rows = {
-        (release.increment.store_id, release.increment.sequence, offer_id, *values)
-        for release in history.releases.values()
-        for offer_id, _, *values in release.increment.list_rows()
+        (sealed.increment.store_id, sealed.increment.sequence, offer_id, *values)
+        for sealed in history.increments.values()
+        for offer_id, _, *values in sealed.increment.list_rows()
     }
     restored_epochs = {event.epoch for event in history.get_events(events.BackupRestored)}
     for event in history.get_events(events.StateRead):

@@ -1,4 +1,4 @@
-"""P3: every released value carries fresh noise of the scale that was paid for, or a mask and the store's share.
+"""P3: every uploaded value carries fresh noise of the scale that was paid for, or a mask and the store's share.
 
 Every customer of the load is eligible, so a count before noise is the decision count. A sum before
 noise is at most 2 and mostly 0, which changes the mean magnitude by less than 0.1% under local privacy.
@@ -28,16 +28,16 @@ MAX_UNMASKED_MAGNITUDE = 1_000
 
 def check_noise_is_fresh(history: History) -> Iterator[str]:
     """Counts and sums have independent noise of the scale paid for, which equal global seeds do not repeat."""
-    releases = [release for release in history.releases.values() if not release.increment.envelope]
+    increments = [sealed for sealed in history.increments.values() if not sealed.increment.envelope]
     first_seen = {}
-    for header, process_releases in group_by(releases, lambda release: release.uploads[0].header).items():
-        count_noise = (noise for release in process_releases for noise, _ in _list_noise(release.increment))
+    for header, process_increments in group_by(increments, lambda sealed: sealed.uploads[0].header).items():
+        count_noise = (noise for sealed in process_increments for noise, _ in _list_noise(sealed.increment))
         fingerprint = tuple(itertools.islice(count_noise, FINGERPRINT_LENGTH))
         if len(fingerprint) == FINGERPRINT_LENGTH and first_seen.setdefault(fingerprint, header) != header:
             yield f"{header.store_id} and {first_seen[fingerprint].store_id} drew the same noise"
-    if len({release.increment.salt for release in history.releases.values()}) < len(history.releases):
+    if len({sealed.increment.salt for sealed in history.increments.values()}) < len(history.increments):
         yield "two increments have the same salt"
-    ratios = _normalize_noise([release.increment for release in releases], variance_share=1)
+    ratios = _normalize_noise([sealed.increment for sealed in increments], variance_share=1)
     if len(ratios) >= MIN_SAMPLE_COUNT:
         yield from _check_magnitude("counts", ratios[:, 0])
         yield from _check_magnitude("sums", ratios[:, 1])
@@ -45,15 +45,15 @@ def check_noise_is_fresh(history: History) -> Iterator[str]:
 
 
 def check_distributed_increments_are_masked(history: History) -> Iterator[str]:
-    """A store that pins an aggregator's key releases only masked values, with its own share of the noise under them."""
+    """A store that pins an aggregator's key uploads only masked values, with its own share of the noise under them."""
     for aggregator in history.get_events(events.AggregatorStarted)[:1]:
         key, unmasked_increments = X25519PrivateKey.from_private_bytes(aggregator.private_key), []
-        for release in history.releases.values():
-            increment = release.increment
+        for sealed in history.increments.values():
+            increment = sealed.increment
             if history.stores[increment.store_id].segment != LOCAL_PRIVACY_SEGMENT:
                 magnitude = min(max(map(abs, pair)) for pair in increment.unpack_values())
                 if not increment.envelope or magnitude < MAX_UNMASKED_MAGNITUDE:
-                    yield f"{release} is not masked"
+                    yield f"{sealed} is not masked"
                 else:
                     unmasked_increments.append(unmask_increment(increment, key))
         if len(ratios := _normalize_noise(unmasked_increments, STORE_VARIANCE_SHARE)) >= MIN_SAMPLE_COUNT:

@@ -1,4 +1,4 @@
-"""P3: releases and their cost. Anything in an upload request counts as released, whether or not it arrived."""
+"""P3: increments and their cost. Anything in an upload request counts as disclosed, whether or not it arrived."""
 
 import bisect
 import itertools
@@ -10,7 +10,7 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
 from tests.faults.copies import Copies
-from tests.faults.history import History, Release, group_by
+from tests.faults.history import History, SealedIncrement, group_by
 from tests.faults.planner import (
     KEYLESS_OFFER_ID,
     MAX_DECISIONS_PER_OFFER,
@@ -31,34 +31,34 @@ def compute_cost_limit(epsilon: float) -> int:
 def check_increment_is_noised_once(history: History) -> Iterator[str]:
     """All uploads of one sequence number are byte-identical, from whichever copy of the store they come."""
     copies = Copies(history)
-    for store_id, releases in history.releases_by_store.items():
-        for sequence, variants in group_by(releases, lambda release: release.increment.sequence).items():
+    for store_id, increments in history.increments_by_store.items():
+        for sequence, variants in group_by(increments, lambda sealed: sealed.increment.sequence).items():
             if len(variants) > 1 and not all(copies.is_sequence_contested(each.digest) for each in variants):
-                yield f"{store_id} released {len(variants)} different payloads as increment {sequence}"
+                yield f"{store_id} sent {len(variants)} different payloads as increment {sequence}"
 
 
-def check_contribution_is_released_once(history: History) -> Iterator[str]:
-    """No shared decision is released under two sequence numbers, also after a crash, a restore or a clone."""
-    for releases in history.releases_by_store.values():
-        for first, *others in group_by(releases, lambda release: release.increment.slot_id).values():
+def check_contribution_is_sent_once(history: History) -> Iterator[str]:
+    """No shared decision is sent under two sequence numbers, also after a crash, a restore or a clone."""
+    for increments in history.increments_by_store.values():
+        for first, *others in group_by(increments, lambda sealed: sealed.increment.slot_id).values():
             for other in others:
                 if other.increment.sequence != first.increment.sequence:
                     yield f"{first} and {other} hold the same shared decisions"
     # Decisions that a seal failed to remove would enter the next increment, under the next plan's ID.
-    for release in history.releases.values():
-        counts = release.increment.decision_counts
+    for sealed in history.increments.values():
+        counts = sealed.increment.decision_counts
         if len(counts) > MAX_PLAN_OFFER_COUNT or max(counts) > MAX_DECISIONS_PER_OFFER:
-            yield f"{release} has the decision counts {counts}, which exceed one plan"
+            yield f"{sealed} has the decision counts {counts}, which exceed one plan"
 
 
-def check_release_follows_grant(history: History) -> Iterator[str]:
+def check_upload_follows_grant(history: History) -> Iterator[str]:
     """Sealed bytes leave a store only after the coordinator has granted their digest."""
     grant_times_s = {}
     for grant in history.get_exchanges(Grant):
         grant_times_s[grant.reply.digest] = min(grant.received_s, grant_times_s.get(grant.reply.digest, math.inf))
-    for digest, release in history.releases.items():
-        if release.uploads[0].sent.time_s < grant_times_s.get(digest, math.inf):
-            yield f"{release} was sent without a grant"
+    for digest, sealed in history.increments.items():
+        if sealed.uploads[0].sent.time_s < grant_times_s.get(digest, math.inf):
+            yield f"{sealed} was sent without a grant"
 
 
 def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
@@ -67,20 +67,20 @@ def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
     Each increment counts together with all earlier ones of every copy of the store, except those hidden from its own.
     """
     copies = Copies(history)
-    for store_id, releases in history.releases_by_store.items():
-        store, limits = history.stores[store_id], _list_cost_limits(history, copies, releases)
-        for release in releases:
-            if (cost := release.increment.cost) > limits[release.digest]:
-                yield f"{release} cost {cost} nanoepsilon, above the limit of {limits[release.digest]}"
-        for lineage, own in group_by(releases, lambda release: release.uploads[0].header.lineage).items():
-            last_index = releases.index(own[-1])
+    for store_id, increments in history.increments_by_store.items():
+        store, limits = history.stores[store_id], _list_cost_limits(history, copies, increments)
+        for sealed in increments:
+            if (cost := sealed.increment.cost) > limits[sealed.digest]:
+                yield f"{sealed} cost {cost} nanoepsilon, above the limit of {limits[sealed.digest]}"
+        for lineage, own in group_by(increments, lambda sealed: sealed.uploads[0].header.lineage).items():
+            last_index = increments.index(own[-1])
             known = [
                 each
-                for index, each in enumerate(releases)
+                for index, each in enumerate(increments)
                 if (index <= last_index or copies.is_granted_before(each.digest, own[-1].digest))
                 and not copies.is_hidden(each.digest, lineage)
             ]
-            own_limits = {release.digest: limits[release.digest] for release in own}
+            own_limits = {sealed.digest: limits[sealed.digest] for sealed in own}
             for name, count_charges in (("the regular", _count_regular), ("the keyless checkouts", _has_keyless)):
                 charged = [
                     (each, cost) for each in known if (cost := each.increment.cost * count_charges(each.increment))
@@ -92,28 +92,30 @@ def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
                 yield from (f"{store_id} charged {name} {error}" for error in itertools.islice(errors, 1))
 
 
-def _list_cost_limits(history: History, copies: Copies, releases: list[Release]) -> dict[bytes, int]:
-    """Return by digest the highest limit that can have applied between a release's reservation and its first upload."""
+def _list_cost_limits(history: History, copies: Copies, increments: list[SealedIncrement]) -> dict[bytes, int]:
+    """Return by digest the highest limit that can have applied between a reservation and the first upload."""
     limits = {}
-    for release in releases:
-        upload = release.uploads[0]
-        reservation = copies.list_reservations(upload.header.lineage).get(release.digest, upload)
+    for sealed in increments:
+        upload = sealed.uploads[0]
+        reservation = copies.list_reservations(upload.header.lineage).get(sealed.digest, upload)
         epsilons = history.list_possible_epsilons(upload.store_id, reservation.sent.time_s, upload.sent.time_s)
-        limits[release.digest] = compute_cost_limit(min(history.stores[upload.store_id].store_epsilon, max(epsilons)))
+        limits[sealed.digest] = compute_cost_limit(min(history.stores[upload.store_id].store_epsilon, max(epsilons)))
     return limits
 
 
-def _find_total_excess(charged: list[tuple[Release, int]], limits: dict[bytes, int]) -> Iterator[str]:
+def _find_total_excess(charged: list[tuple[SealedIncrement, int]], limits: dict[bytes, int]) -> Iterator[str]:
     total = 0
-    for release, cost in sorted(charged, key=lambda pair: pair[0].increment.sequence):
+    for sealed, cost in sorted(charged, key=lambda pair: pair[0].increment.sequence):
         total += cost
-        if total > limits.get(release.digest, math.inf):
-            yield f"{total} nanoepsilon up to {release}, above the limit of {limits[release.digest]}"
+        if total > limits.get(sealed.digest, math.inf):
+            yield f"{total} nanoepsilon up to {sealed}, above the limit of {limits[sealed.digest]}"
 
 
-def _find_periodic_excess(charged: list[tuple[Release, int]], limit: int, renew_every_days: float) -> Iterator[str]:
+def _find_periodic_excess(
+    charged: list[tuple[SealedIncrement, int]], limit: int, renew_every_days: float
+) -> Iterator[str]:
     """A span shorter than n periods touches n + 1. Times are rounded to 10 s."""
-    charges = [(release.increment.evidence_end_s + release.increment.wait_s, cost) for release, cost in charged]
+    charges = [(sealed.increment.evidence_end_s + sealed.increment.wait_s, cost) for sealed, cost in charged]
     for period_count in SPAN_PERIOD_COUNTS:
         span_s, span_limit = period_count * renew_every_days * DAY_S - 20, (period_count + 1) * limit
         if (cost := _find_max_charge(charges, span_s)) > span_limit:
@@ -122,14 +124,14 @@ def _find_periodic_excess(charged: list[tuple[Release, int]], limit: int, renew_
 
 def check_keyless_decisions_are_declared(history: History) -> Iterator[str]:
     """An increment counts its keyless decisions, and those of a store without keys span at most 12 hours."""
-    for release in history.releases.values():
-        increment = release.increment
+    for sealed in history.increments.values():
+        increment = sealed.increment
         if increment.keyless_count != _count_keyless(increment):
-            yield f"{release} declares {increment.keyless_count} of {_count_keyless(increment)} keyless decisions"
+            yield f"{sealed} declares {increment.keyless_count} of {_count_keyless(increment)} keyless decisions"
         span_s = increment.evidence_end_s - increment.evidence_start_s
-        has_steady_clock = not history.has_clock_jumped(increment.store_id, release.uploads[0].sent.time_s)
+        has_steady_clock = not history.has_clock_jumped(increment.store_id, sealed.uploads[0].sent.time_s)
         if not has_customer_keys(increment.store_id) and has_steady_clock and span_s > DAY_S / 2 + 10:
-            yield f"the keyless decisions of {release} span {span_s} s"
+            yield f"the keyless decisions of {sealed} span {span_s} s"
 
 
 def _count_decisions(increment: Increment, offer_id: str) -> int:
@@ -158,7 +160,7 @@ def _find_max_charge(charges: list[tuple[float, int]], span_s: float) -> int:
     return max((sums[end] - sums[start] for start, end in enumerate(ends)), default=0)
 
 
-def check_budget_is_charged_before_release(history: History) -> Iterator[str]:
+def check_budget_is_charged_before_upload(history: History) -> Iterator[str]:
     """The coordinator's ledger covers an increment when it is granted, and the store's ledger when it is sent."""
     grants = sorted(history.get_exchanges(Grant), key=lambda grant: grant.version)
     for (store_id, _), store_grants in group_by(grants, lambda grant: (grant.store_id, grant.version.epoch)).items():
@@ -168,26 +170,26 @@ def check_budget_is_charged_before_release(history: History) -> Iterator[str]:
             if (charged_cost := grant.reply.ledger.lifetime_cost) < granted_cost:
                 yield f"the coordinator had charged {store_id} {charged_cost} of {granted_cost} at grant {sequence}"
     copies = Copies(history)
-    for store_id, releases in history.releases_by_store.items():
-        for lineage in {release.uploads[0].header.lineage for release in releases}:
-            released_cost = 0
-            for release in sorted(releases, key=lambda release: release.increment.sequence):
-                released_cost += 0 if copies.is_hidden(release.digest, lineage) else release.increment.cost
-                upload = release.uploads[0]
+    for store_id, increments in history.increments_by_store.items():
+        for lineage in {sealed.uploads[0].header.lineage for sealed in increments}:
+            sent_cost = 0
+            for sealed in sorted(increments, key=lambda sealed: sealed.increment.sequence):
+                sent_cost += 0 if copies.is_hidden(sealed.digest, lineage) else sealed.increment.cost
+                upload = sealed.uploads[0]
                 charged_cost = upload.sent.charged_cost if upload.header.lineage == lineage else None
-                if charged_cost is not None and charged_cost < released_cost:
-                    expected_cost = released_cost - _sum_later_grants(copies, releases, release)
+                if charged_cost is not None and charged_cost < sent_cost:
+                    expected_cost = sent_cost - _sum_later_grants(copies, increments, sealed)
                     if charged_cost < expected_cost:
-                        yield f"{store_id} had charged {charged_cost} of {expected_cost} when it sent {release}"
+                        yield f"{store_id} had charged {charged_cost} of {expected_cost} when it sent {sealed}"
 
 
-def _sum_later_grants(copies: Copies, releases: list[Release], release: Release) -> int:
+def _sum_later_grants(copies: Copies, increments: list[SealedIncrement], sealed: SealedIncrement) -> int:
     """Return the cost of the lower sequence numbers that a restored coordinator gave to a copy after the upload."""
-    upload = release.uploads[0]
+    upload = sealed.uploads[0]
     return sum(
         each.increment.cost
-        for each in releases
-        if each.increment.sequence < release.increment.sequence
+        for each in increments
+        if each.increment.sequence < sealed.increment.sequence
         and copies.is_first_granted_after(each.digest, upload.sent.time_s)
         and not copies.is_hidden(each.digest, upload.header.lineage)
     )
@@ -198,8 +200,8 @@ def check_budget_is_never_regained(history: History) -> Iterator[str]:
     views = sorted(history.get_exchanges(ViewReply | UploadReply), key=lambda exchange: exchange.version)
     ledgers = {exchange.store_id: exchange.reply.ledger for exchange in views}
     copies = Copies(history)
-    for store_id, releases in history.releases_by_store.items():
-        cost = sum(each.increment.cost for each in releases if each.acknowledged_uploads and not copies.is_lost(each))
+    for store_id, increments in history.increments_by_store.items():
+        cost = sum(each.increment.cost for each in increments if each.acknowledged_uploads and not copies.is_lost(each))
         if ledgers[store_id].lifetime_cost < cost:
             yield f"the last ledger of {store_id} shows {ledgers[store_id].lifetime_cost} of {cost} nanoepsilon"
 

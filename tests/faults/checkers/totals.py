@@ -15,7 +15,7 @@ from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, ViewVersion, com
 from tests.faults import events
 from tests.faults.checkers.views import CompleteView, complete_views
 from tests.faults.copies import Copies
-from tests.faults.history import History, Release, group_by
+from tests.faults.history import History, SealedIncrement, group_by
 
 MAX_UNGROUPED_COUNT = 24
 """The search takes about 2 ** (n / 2) steps for n candidates."""
@@ -31,7 +31,7 @@ def subtract_checksum(minuend: Checksum, subtrahend: Checksum) -> Checksum:
 
 @dataclass(frozen=True, slots=True)
 class Merge:
-    release: Release
+    sealed: SealedIncrement
     max_version: ViewVersion
     """The merge happened at this version or, if it was inferred from a view, earlier."""
 
@@ -54,13 +54,13 @@ def collect_views(history: History) -> dict[str, list[tuple[ViewVersion, Complet
 def check_totals(history: History) -> Iterator[str]:
     """Each view's totals equal, to the integer, the sum of the distinct increments merged up to its version."""
     views = collect_views(history)
-    releases = group_by(history.releases.values(), lambda release: history.stores[release.increment.store_id].segment)
+    increments = group_by(history.increments.values(), lambda sealed: history.stores[sealed.increment.store_id].segment)
     for segment in views.keys() - history.masked_segments:
-        if error := _replay_segment(history, views[segment], releases.get(segment, [])):
+        if error := _replay_segment(history, views[segment], increments.get(segment, [])):
             yield f"segment {segment}: {error}"
 
 
-def _replay_segment(history: History, views, releases: list[Release]) -> str | None:
+def _replay_segment(history: History, views, increments: list[SealedIncrement]) -> str | None:
     backup_versions = {event.epoch: event.backup_version for event in history.get_events(events.BackupRestored)}
     views_by_epoch = group_by(views, lambda pair: pair[0].epoch)
     if len(views_by_epoch.keys() - backup_versions.keys()) > 1:
@@ -71,61 +71,61 @@ def _replay_segment(history: History, views, releases: list[Release]) -> str | N
         merges = merges_by_epoch[epoch]
         if backup_version := backup_versions.get(epoch):
             merges += [merge for merge in merges_by_epoch[backup_version.epoch] if merge.max_version <= backup_version]
-        granted = [release for release in releases if grant_epochs.get(release.digest, 0) <= epoch]
+        granted = [sealed for sealed in increments if grant_epochs.get(sealed.digest, 0) <= epoch]
         if epoch in views_by_epoch and (error := _replay_epoch(views_by_epoch[epoch], granted, merges)):
             return error
     copies = Copies(history)
-    merged_digests = {merge.release.digest for merge in merges}
-    for release in releases:
-        if release.acknowledged_uploads and release.digest not in merged_digests and not copies.is_lost(release):
-            return f"{release} was acknowledged, but the final epoch lacks it"
+    merged_digests = {merge.sealed.digest for merge in merges}
+    for sealed in increments:
+        if sealed.acknowledged_uploads and sealed.digest not in merged_digests and not copies.is_lost(sealed):
+            return f"{sealed} was acknowledged, but the final epoch lacks it"
     return None
 
 
-def _replay_epoch(views, releases: list[Release], merges: list[Merge]) -> str | None:
+def _replay_epoch(views, increments: list[SealedIncrement], merges: list[Merge]) -> str | None:
     """Extend `merges`, the epoch's initial state, along `views`. Return a description of the first mismatch."""
     epoch = views[0][0].epoch
-    expected = sum_increments(merge.release.increment for merge in merges)
-    restored_digests = {merge.release.digest for merge in merges}
+    expected = sum_increments(merge.sealed.increment for merge in merges)
+    restored_digests = {merge.sealed.digest for merge in merges}
     acknowledged, unacknowledged = [], []
-    for release in releases:
-        if release.digest not in restored_digests:
-            versions = [upload.reply.acknowledgement.merged_version for upload in release.acknowledged_uploads]
+    for sealed in increments:
+        if sealed.digest not in restored_digests:
+            versions = [upload.reply.acknowledgement.merged_version for upload in sealed.acknowledged_uploads]
             if versions := [version for version in versions if version.epoch == epoch]:
-                acknowledged.append(Merge(release, min(versions)))
-            elif len(release.acknowledged_uploads) < len(release.uploads):
-                unacknowledged.append(release)
+                acknowledged.append(Merge(sealed, min(versions)))
+            elif len(sealed.acknowledged_uploads) < len(sealed.uploads):
+                unacknowledged.append(sealed)
     queue = deque(sorted(acknowledged, key=lambda merge: merge.max_version))
     for version, view in views:
         while queue and queue[0].max_version <= version:
             merges.append(queue.popleft())
-            expected = expected.add(sum_increments([merges[-1].release.increment]))
+            expected = expected.add(sum_increments([merges[-1].sealed.increment]))
         if view.checksum != expected:
             groups = _group_by_request(unacknowledged)
-            candidates = [sum_increments(release.increment for release in group) for group in groups]
+            candidates = [sum_increments(sealed.increment for sealed in group) for group in groups]
             subset = _find_subset(candidates, subtract_checksum(view.checksum, expected)) or ()
-            digests = [release.digest for index in subset for release in groups[index]]
+            digests = [sealed.digest for index in subset for sealed in groups[index]]
             if not digests or len(set(digests)) < len(digests):
                 return (
                     f"at {version} the view has {view.checksum}, the {len(merges)} merged increments have {expected}, "
                     f"and no subset of the {len(unacknowledged)} unacknowledged increments explains the difference"
                 )
-            merges.extend(Merge(release, version) for release in unacknowledged if release.digest in digests)
-            unacknowledged = [release for release in unacknowledged if release.digest not in digests]
+            merges.extend(Merge(sealed, version) for sealed in unacknowledged if sealed.digest in digests)
+            unacknowledged = [sealed for sealed in unacknowledged if sealed.digest not in digests]
             expected = view.checksum
     return None
 
 
-def _group_by_request(releases: list[Release]) -> list[list[Release]]:
+def _group_by_request(increments: list[SealedIncrement]) -> list[list[SealedIncrement]]:
     """Return the sets that can be merged alone. Among many, each resend counts as one, which allows fewer subsets."""
-    if len(releases) <= MAX_UNGROUPED_COUNT:
-        return [[release] for release in releases]
+    if len(increments) <= MAX_UNGROUPED_COUNT:
+        return [[sealed] for sealed in increments]
     groups = defaultdict(list)
-    for release in releases:
-        for upload in release.uploads:
+    for sealed in increments:
+        for upload in sealed.uploads:
             if not isinstance(upload.reply, UploadReply):
-                groups[id(upload.sent)].append(release)
-    return list({tuple(release.digest for release in group): group for group in groups.values()}.values())
+                groups[id(upload.sent)].append(sealed)
+    return list({tuple(sealed.digest for sealed in group): group for group in groups.values()}.values())
 
 
 def _find_subset(checksums: list[Checksum], target: Checksum) -> tuple[int, ...] | None:
