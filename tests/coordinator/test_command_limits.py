@@ -14,13 +14,14 @@ from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
 from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT, Budget
-from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.commands import ApplyChange, Tick
 from fedbandit.coordinator.state.store_changes import StoreChangeCursor
 from fedbandit.protocol import limits
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.refusals import RefusedError
-from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
+from tests.coordinator.harness import ADMIN_HASH, START_S, InMemoryCoordinator, seal_increment
 from tests.coordinator.settings_reports import report_copy
 
 STORE_IDS = tuple(map(str, range(limits.MAX_STORES_PER_CHANGE + 1)))
@@ -166,3 +167,12 @@ def test_report_has_no_effect_after_a_concurrent_one():
     coordinator.apply(*delayed_commands)
     assert report_copy(coordinator, copies[1], "replica-1")
     assert not coordinator.state.accounts["a"].is_excluded
+
+
+def test_older_log_with_a_change_above_the_limit_replays():
+    coordinator, store_ids = InMemoryCoordinator(), ("pilot", *(f"{index:07}" for index in range(60_000)))
+    enrolments = tuple(changes.Enrolment(each, "city", bytes(32), 10**9) for each in store_ids)
+    rotation = changes.RotateStoreTokens(dict.fromkeys(store_ids, b"1" * 32))
+    commands = [ApplyChange("1", ADMIN_HASH, changes.UpsertStores(enrolments)), ApplyChange("2", ADMIN_HASH, rotation)]
+    coordinator.machine.apply_batch(1, encode_message(commands), 4)
+    assert coordinator.state.change_outcomes["2"].updated_count == len(store_ids)

@@ -182,3 +182,28 @@ def test_newer_copy_that_is_inaccessible_at_the_start_stops_the_replica_and_is_k
         asyncio.run(run_mirror())
     with pytest.raises(StorageError, match="force-start"):
         asyncio.run(SettingsMirror(InMemoryGroupCommit(coordinator), config).report_settings())
+
+
+def test_change_is_appended_unless_the_last_append_has_failed(config, monkeypatch):
+    async def apply_change(change):
+        coordinator.apply_change(change)
+        expected = {"replica": coordinator.state.change_position}
+        await asyncio.to_thread(wait_until, lambda: coordinator.state.mirrored_changes == expected)
+        assert read_settings_file(config).accounts == list(coordinator.state.accounts.values())
+        return config.settings_path.read_bytes()
+
+    def append_part(config, *_):
+        with config.settings_path.open("ab") as file:
+            file.write(b"part")
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async def run_mirror():
+        task = asyncio.create_task(SettingsMirror(InMemoryGroupCommit(coordinator), config).run())
+        first_content = await apply_change(SetStoreToken("a", None))
+        assert (await apply_change(SetStoreToken("b", None))).startswith(first_content)
+        monkeypatch.setattr(settings_mirror, "_append_settings", append_part)
+        assert not (await apply_change(SetStoreToken("c", None))).startswith(first_content)
+        task.cancel()
+
+    coordinator = InMemoryCoordinator()
+    asyncio.run(run_mirror())
