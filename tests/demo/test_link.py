@@ -76,3 +76,16 @@ def test_only_a_request_on_the_checkout_thread_counts_as_blocking():
     thread.join()
     post_request(link)
     assert (transport.request_count, recorder.history.decisions.blocking_request_count) == (2, 1)
+
+
+def test_a_wait_for_due_checkouts_wakes_the_checkout_thread():
+    cursor, is_stopped = CheckoutCursor(0.0), threading.Event()
+
+    def serve_checkouts():
+        while not is_stopped.is_set():
+            cursor.wait_for_request(60)
+            cursor.time_s += 1
+
+    threading.Thread(target=serve_checkouts, daemon=True).start()
+    assert any(cursor.wait_until_served(1.0, 0.1) for _ in range(100))
+    is_stopped.set()

@@ -204,3 +204,10 @@ def test_seal_is_later_by_the_report_lag():
     lagging.status = replace(lagging.status, report_lag_s=10.0)
     assert prompt.run_for(1_000) == lagging.run_for(1_000) is not None
     assert lagging.now_s == prompt.now_s + 10
+
+
+def test_first_plan_starts_with_the_last_checkout_that_the_policy_must_observe():
+    store = PlannedStore()
+    store.status = replace(store.status, checkout_count=2, unspent_count=2)
+    store.run_for(math.ceil(sharing.MIN_OBSERVED_CHECKOUT_COUNT / 2) + 1)
+    assert len(store.shared) == 1

@@ -243,6 +243,8 @@ class StorePlanner:
         self._keyless_count += status.keyless_count
         self._unspent_count += status.unspent_count
         duration_s = now_s - self._counted_until_s
+        # A launch waits for the first plans, so they start as soon as the policy allows.
+        is_urgent |= 0 < sharing.MIN_OBSERVED_CHECKOUT_COUNT - self._policy.checkout_count[0] <= self._checkout_count
         if not self._checkout_count or (0 <= duration_s < EVALUATION_INTERVAL_S and not is_urgent):
             return False
         counts = np.array([[self._checkout_count], [self._checkout_count - self._keyless_count], [self._unspent_count]])

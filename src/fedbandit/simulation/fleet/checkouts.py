@@ -7,7 +7,7 @@ import random
 import struct
 import threading
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from fedbandit.protocol.clock import HOUR_S, Clock
 from fedbandit.simulation.fleet.messages import Start, StorePlan
@@ -57,12 +57,27 @@ def generate_checkout_times(period: Period, random_source: random.Random) -> Ite
         yield time_s
 
 
-@dataclass(slots=True)
 class CheckoutCursor:
-    time_s: float
-    """The scheduled time of the first checkout or redemption that the client has not seen."""
-    wake_event: threading.Event = field(default_factory=threading.Event)
-    """Asks the store to serve its due checkouts before the next batch."""
+    """Lets the client's background thread ask the checkout thread to serve what is due, and wait for it."""
+
+    def __init__(self, time_s: float) -> None:
+        self.time_s = time_s
+        """The scheduled time of the first checkout or redemption that the client has not seen."""
+        self._condition = threading.Condition()
+
+    def wait_for_request(self, timeout_s: float) -> None:
+        """Sleep on the checkout thread, which has served all that is due, until another thread needs more."""
+        with self._condition:
+            self._condition.notify_all()
+            self._condition.wait(timeout_s)
+
+    def wait_until_served(self, time_s: float, timeout_s: float) -> bool:
+        """Return whether the client has seen everything before `time_s`."""
+        with self._condition:
+            if self.time_s < time_s:
+                self._condition.notify_all()
+                self._condition.wait(timeout_s)
+            return self.time_s >= time_s
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

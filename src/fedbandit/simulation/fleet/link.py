@@ -4,7 +4,6 @@ Invariant: a reply is delivered only after the store has served every checkout t
 A process that is behind the campaign's clock therefore never decides from later information.
 """
 
-import math
 import random
 import threading
 import time
@@ -20,11 +19,8 @@ from fedbandit.simulation.fleet.checkouts import CheckoutCursor
 from fedbandit.simulation.fleet.messages import Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
 
-POLL_INTERVAL_S = 0.02
 ON_WAIT_INTERVAL_S = 0.2
 HANDSHAKE_ROUND_TRIP_COUNT = 2
-FIRST_VIEW_SPREAD_S = 4.0
-"""Links come up within this time before the campaign starts."""
 
 
 class SimulatedLink:
@@ -43,7 +39,6 @@ class SimulatedLink:
         self._end_s = start.start_s + start.duration_s
         self._outages = [(start.start_s + begin_s, start.start_s + end_s) for begin_s, end_s in plan.outages]
         self._random_source = random.Random(f"link {plan.seed}")
-        self._outages.append((-math.inf, start.start_s - self._random_source.uniform(0, FIRST_VIEW_SPREAD_S)))
         self._is_connected = False
         self._checkout_thread_id = threading.get_ident()
 
@@ -133,9 +128,5 @@ class SimulatedLink:
         while (delay_s := self._clock.to_real_s(arrival_s - self._clock.get_time_s())) > 0:
             time.sleep(min(delay_s, ON_WAIT_INTERVAL_S))
             on_wait()
-        delay_s = POLL_INTERVAL_S
-        while self._cursor.time_s < arrival_s:
-            self._cursor.wake_event.set()
-            time.sleep(delay_s)
-            delay_s = min(2 * delay_s, ON_WAIT_INTERVAL_S)
+        while not self._cursor.wait_until_served(arrival_s, ON_WAIT_INTERVAL_S):
             on_wait()

@@ -33,12 +33,14 @@ from fedbandit.simulation.fleet.recorder import Recorder
 from fedbandit.simulation.fleet.stall_meter import StallMeter
 
 MAINTENANCE_INTERVAL_S = 0.9
+MAINTENANCE_BATCH_COUNT = 3
+"""A fleet that fills its cores reads each status less often."""
 MAX_SLEEP_S = 1.0
 DRAIN_TIMEOUT_S = 60.0
 AGE_TOLERANCE_S = 1e-3
 
 
-def _create_client_class(history: StoreHistory) -> type[StoreClient]:
+def _create_client_class(history: StoreHistory, cursor: CheckoutCursor, clock: Clock) -> type[StoreClient]:
     """The sealed bytes do not show whose decisions they hold, so the audit needs the keys from the seal."""
 
     class RecordingUploader(Uploader):
@@ -49,6 +51,11 @@ def _create_client_class(history: StoreHistory) -> type[StoreClient]:
     class RecordingClient(StoreClient):
         uploader_class = RecordingUploader
         has_file_workers = False  # With five threads each, 12,000 stores exceed Linux's default `pid_max`.
+
+        def run_step(self) -> float:
+            """The store's clock stands at the first unserved checkout, so a step would otherwise wait for a batch."""
+            cursor.wait_until_served(clock.get_time_s(), MAX_SLEEP_S)
+            return super().run_step()
 
     return RecordingClient
 
@@ -78,13 +85,13 @@ class SimulatedStore:
         self._summary = self._recorder.history.decisions
         self._link = SimulatedLink(transport, self._recorder, plan, start, self._cursor)
         self._view_version = ViewVersion(0, 0)
-        self._outage_end_s = self._link.get_outage_end_s(-math.inf)
+        self._outage_end_s: float | None = None
         self._next_maintenance_s = 0.0
         self._stall_meter = StallMeter(self._record_stall)
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
         clock = StoreClock(self._clock.scale, self._clock.origin_s, cursor=self._cursor)
-        client_class = _create_client_class(self._recorder.history)
+        client_class = _create_client_class(self._recorder.history, self._cursor, self._clock)
         with client_class(self._config, state_directory, clock=clock, transport=self._link) as self._client:
             for period in generate_periods(self._plan, self._start):
                 self._serve_period(period)
@@ -151,15 +158,16 @@ class SimulatedStore:
                 self._outage_end_s = None
                 self._client.request_sync()
             if time.monotonic() >= self._next_maintenance_s:
-                self._next_maintenance_s = time.monotonic() + MAINTENANCE_INTERVAL_S
+                self._next_maintenance_s = time.monotonic() + max(
+                    MAINTENANCE_INTERVAL_S, MAINTENANCE_BATCH_COUNT * self._min_sleep_s
+                )
                 self._exit_if_orphaned()
                 self._outage_end_s = self._link.get_outage_end_s(now_s)
                 self._publish_counters()
             if now_s >= time_s:
                 return
             sleep_s = self._clock.to_real_s(min(time_s, self._outage_end_s or math.inf) - now_s)
-            if self._cursor.wake_event.wait(min(max(sleep_s, self._min_sleep_s), MAX_SLEEP_S)):
-                self._cursor.wake_event.clear()
+            self._cursor.wait_for_request(min(max(sleep_s, self._min_sleep_s), MAX_SLEEP_S))
 
     def _record_stall(self, stall_s: float) -> None:
         self._summary.max_stall_s = max(self._summary.max_stall_s, stall_s)
