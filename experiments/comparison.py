@@ -12,18 +12,9 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.regret.worker import compute_sampling_probabilities
 from fedbandit.simulation.engine import Settings, run_learner
 from fedbandit.simulation.workload import load_workload
-
-
-def compute_sampling_probabilities(traffic, sample_size: int):
-    """Return probabilities that are proportional to `traffic`, up to 1, and sum to about `sample_size`."""
-    if len(traffic) <= sample_size:
-        return np.ones(len(traffic))
-    probability = traffic / traffic.sum()
-    for _ in range(10):
-        probability = np.minimum(probability * sample_size / probability.sum(), 1.0)
-    return probability
 
 
 def measure_regret(workload, create_learner, settings: Settings, sample_size: int) -> dict[str, float]:

@@ -68,6 +68,7 @@ GROUPS = {
     "small-chains": Group([SMALL_CHAIN_NAME], range(16)),
     "launch": Group([LAUNCH_NAME], range(4), targets={"best centralized": 1.4}),
     # The groups below are not in the suite `tuning`.
+    "contexts": Group(["retail-contexts"], range(1, 5)),
     "stress": Group(list(STRESS_SCENARIOS), range(1)),
     "half-year": Group(["half-year"], range(1)),
     "keyless": Group(CHAINS, range(48), {"keyed_share": 0.0}),

@@ -1,6 +1,6 @@
 """One simulation: `python worker.py JOB_JSON` prints its figures.
 
-It runs against the source of any release, so it imports only what all of them have.
+It runs against the source of any release, so it imports only what all of them have. Releases ignore contexts.
 """
 
 import contextlib

@@ -12,7 +12,7 @@ from fedbandit.simulation.workload import load_workload
 
 def compute_checksum(workload):
     """Depends on every value and its index. Unlike a hash, it tolerates the rounding of `exp`, which varies by CPU."""
-    arrays = [np.ravel(array).astype(float) for array in vars(workload).values()]
+    arrays = [np.ravel(array).astype(float) for array in workload.get_arrays().values()]
     return sum(np.log1p(array @ np.sqrt(np.arange(1, len(array) + 1))) for array in arrays)
 
 
@@ -48,6 +48,10 @@ def test_random_chain_is_the_one_whose_regret_was_recorded(seed, store_count, ef
         ("store-types", 117.44319569),
         ("drift", 141.56452816),
         ("half-year", 189.10692129),
+        ("four-types", 100.72940843),
+        ("retail", 169.36383612),
+        ("retail-hard", 176.39342700),
+        ("retail-contexts", 215.90279601),
     ],
 )
 def test_scenario_is_the_one_whose_regret_was_recorded(name, expected):

@@ -6,7 +6,7 @@ A learner sees the public `Campaign` and one `Step` at a time. Hidden rates stay
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, replace
 from typing import Literal
 
 import numpy as np
@@ -18,6 +18,7 @@ from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
 from fedbandit.simulation.workload import Campaign, Workload
 
 CUSTOMER_CLASS_COUNT = 8
+BLOCK_CELL_COUNT = 1_000_000
 MIN_STEP_DECISIONS = 5.0
 MIN_STEP_RANGE_S = (1.0, 300.0)
 STEP_GROWTH = 0.1
@@ -55,7 +56,9 @@ class Settings:
 class Customers:
     """The hidden side of a run: true rates, eligibility, outcome streams and the regret so far.
 
-    Customers fall into equally frequent classes, each eligible for a fixed subset of the offers.
+    Customers fall into equally frequent classes, each eligible for a fixed subset of the offers. Contexts are
+    independent of classes. `rates` are the means over the contexts, which a learner that ignores them faces, and
+    `best_value` is the mean of each context's best.
     """
 
     def __init__(self, workload: Workload, settings: Settings, rng: np.random.Generator) -> None:
@@ -76,8 +79,16 @@ class Customers:
             return
         self._period, self.active, self.rates = period, active, workload.redemption_rate[phase].astype(float)
         self.can_serve = self._is_eligible & self.active  # Shape (classes, offers).
-        values = self.rates * workload.offer_value
-        self.best_value = np.column_stack([values[:, row].max(axis=1, initial=0.0) for row in self.can_serve])
+        self.best_value = np.empty((workload.store_count, len(self.can_serve)))
+        contexts = workload.contexts
+        multiplier = np.ones((1, 1)) if contexts is None else contexts.context_multiplier[:, active]
+        block_size = max(1, BLOCK_CELL_COUNT // max(1, len(multiplier) * active.sum()))
+        for start in range(0, workload.store_count, block_size):
+            block = slice(start, start + block_size)
+            rates = np.minimum(self.rates[block, None, active] * multiplier, 1.0)
+            self.rates[block, active], values = rates.mean(axis=1), rates * workload.offer_value[active]
+            for index, row in enumerate(self.can_serve[:, active]):
+                self.best_value[block, index] = values[..., row].max(axis=2, initial=0.0).mean(axis=1)
 
 
 @dataclass
@@ -181,11 +192,11 @@ def summarize_regret(regret: FloatArray, best_value: FloatArray) -> dict[str, fl
 def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Settings) -> Result:
     """Run one learner. Equal `settings` give every learner the same checkouts and the same outcome streams."""
     traffic_rng, customer_rng, step_rng = np.random.default_rng(settings.seed).spawn(3)
-    offer_end_s = np.minimum(workload.offer_end_s, workload.duration_s)
+    if workload.contexts is not None:
+        settings = replace(settings, keyed_share=float(workload.contexts.context_has_key.mean()))
     # A copy of the public fields, because `workload` itself would give the learner the hidden rates.
-    campaign = Campaign(
-        workload.duration_s, workload.offer_value, workload.offer_start_s, offer_end_s, workload.segment
-    )
+    campaign = Campaign(**{field.name: getattr(workload, field.name) for field in fields(Campaign)})
+    campaign = replace(campaign, offer_end_s=np.minimum(workload.offer_end_s, workload.duration_s))
     learner = create_learner(campaign, settings)
     customers = Customers(workload, settings, customer_rng)
     best_value = np.zeros(workload.store_count)

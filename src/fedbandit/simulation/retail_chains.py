@@ -4,7 +4,7 @@ Each `_sd` is the standard deviation of a logarithm or a probit. The magnitudes 
 are calibrated on dunnhumby's Complete Journey data. Traffic, links, outages and the median rate are assumptions.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -45,6 +45,8 @@ class RetailChain:
     value_sd: float = 0.46
     offer_sd: float = 0.35
     seed_offset: int = 0
+    has_contexts: bool = False
+    """Without them, every customer has the mean rates."""
 
 
 RETAIL_CHAINS = {
@@ -56,6 +58,7 @@ RETAIL_CHAINS = {
     "retail-119-days": RetailChain(119, seed_offset=30),
     "retail-weekly": RetailChain(28, new_offers_per_week=60, seed_offset=40),
     "retail-thin": RetailChain(28, 2000, (250.0, 700.0), seed_offset=50),
+    "retail-contexts": RetailChain(21, 2000, has_contexts=True),
 }
 
 
@@ -146,4 +149,5 @@ def generate_retail_chain(chain: RetailChain, seed: int, store_count: int | None
     arrays |= _draw_contexts(arrays, context_rng)
     arrays |= _draw_stores(chain, store_count or chain.store_count, store_rng)
     arrays |= _draw_rates(chain, arrays, rate_rng)
-    return build_workload(arrays)
+    workload = build_workload(arrays)
+    return workload if chain.has_contexts else replace(workload, contexts=None)

@@ -5,10 +5,10 @@ import math
 import zipfile
 import zlib
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from tokenize import TokenError
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -20,6 +20,23 @@ from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_ST
 
 MAX_UNPACKED_BYTES = 8 * 2**30
 MAX_DURATION_S = 3660 * DAY_S
+MATCH_LEVEL_COUNT, AUDIENCE_COUNT = 8, 32
+MEAN_MULTIPLIER_TOLERANCE = 1e-3
+
+
+class OfferAttributes(NamedTuple):
+    offer_category: IntArray
+    offer_brand: IntArray
+    offer_discount: FloatArray
+
+
+class Contexts(NamedTuple):
+    """Each checkout draws one row uniformly. A learner may see that row of every array but `context_multiplier`."""
+
+    context_match: IntArray
+    context_audience: IntArray
+    context_has_key: IntArray
+    context_multiplier: NDArray[np.float32]
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,6 +48,8 @@ class Campaign:
     offer_start_s: FloatArray
     offer_end_s: FloatArray
     segment: IntArray
+    _: KW_ONLY
+    attributes: OfferAttributes | None = None
 
     @property
     def store_count(self) -> int:
@@ -59,12 +78,21 @@ class Workload(Campaign):
     round_trip_ms: FloatArray
     bandwidth_kbit_s: FloatArray
     reply_loss: FloatArray
+    _: KW_ONLY
+    contexts: Contexts | None = None
 
     @property
     def checkouts_per_day(self) -> FloatArray:
         """Per store, the expected number in a mean day of its traffic profile."""
         mean_traffic: FloatArray = self.traffic_profile.mean(axis=1)
         return self.peak_decisions_per_s * mean_traffic[self.time_zone] * DAY_S
+
+    def get_arrays(self) -> dict[str, Any]:
+        """Return the arrays of its file, by name."""
+        arrays = {name: getattr(self, name) for name in _ARRAY_SPECS}
+        for group in (self.contexts, self.attributes):
+            arrays |= {} if group is None else group._asdict()
+        return arrays
 
     def select_first_stores(self, store_count: int) -> "Workload":
         if not 1 <= store_count <= self.store_count:
@@ -105,11 +133,22 @@ _ARRAY_SPECS = {
     "bandwidth_kbit_s": _ArraySpec(("S",), 1e-3, math.inf),
     "reply_loss": _ArraySpec(("S",), maximum=1),
 }
+_CONTEXT_SPECS = {
+    "context_match": _ArraySpec(("C", "K"), maximum=MATCH_LEVEL_COUNT - 1, dtype=np.int64),
+    "context_audience": _ArraySpec(("C",), maximum=AUDIENCE_COUNT - 1, dtype=np.int64),
+    "context_has_key": _ArraySpec(("C",), maximum=1, dtype=np.int64),
+    "context_multiplier": _ArraySpec(("C", "K"), dtype=np.float32),
+}
+_ATTRIBUTE_SPECS = {
+    "offer_category": _ArraySpec(("K",), -1e12, dtype=np.int64),
+    "offer_brand": _ArraySpec(("K",), -1e12, dtype=np.int64),
+    "offer_discount": _ArraySpec(("K",), 1e-12, 1),
+}
+"""These two groups are optional. A file has all arrays of a group, or none."""
 
 
-def _convert_array(name: str, array: NDArray[Any], sizes: dict[str, int]) -> NDArray[Any]:
-    spec = _ARRAY_SPECS[name]
-    if array.dtype.kind not in "iuf":
+def _convert_array(name: str, spec: _ArraySpec, array: NDArray[Any], sizes: dict[str, int]) -> NDArray[Any]:
+    if array.dtype.kind not in "biuf":
         raise InputError(f"array {name} has dtype {array.dtype}; expected numbers")
     if array.size == 0:
         if not spec.may_be_empty:
@@ -138,6 +177,10 @@ def _check_consistency(workload: Workload) -> None:
         raise InputError(f"array time_zone contains {workload.time_zone.max()}, which is no row of traffic_profile")
     if not np.isin(workload.outages[:, 0], np.arange(workload.store_count)).all():
         raise InputError(f"column 0 of array outages must hold store indexes from 0 to {workload.store_count - 1}")
+    if workload.contexts is not None:
+        means = workload.contexts.context_multiplier.mean(axis=0, dtype=float)
+        if abs(means[column := np.abs(means - 1).argmax()] - 1) > MEAN_MULTIPLIER_TOLERANCE:
+            raise InputError(f"column {column} of array context_multiplier has mean {means[column]:g}; expected 1")
     intervals = {
         "offer_start_s and offer_end_s": np.column_stack([workload.offer_start_s, workload.offer_end_s]),
         "outages": workload.outages[:, 1:],
@@ -151,12 +194,21 @@ def _check_consistency(workload: Workload) -> None:
 
 def build_workload(arrays: Mapping[str, ArrayLike]) -> Workload:
     """Validate `arrays` and convert them to the dtypes of `Workload`."""
-    missing_names = [name for name in _ARRAY_SPECS if name not in arrays]
+    specs = _ARRAY_SPECS.copy()
+    for group in (_CONTEXT_SPECS, _ATTRIBUTE_SPECS):
+        if any(name in arrays for name in group):
+            specs |= group
+    missing_names = [name for name in specs if name not in arrays]
     if missing_names:
         raise InputError(f"missing arrays: {', '.join(missing_names)}")
     sizes: dict[str, int] = {}
-    fields: dict[str, Any] = {name: _convert_array(name, np.asarray(arrays[name]), sizes) for name in _ARRAY_SPECS}
+    fields: dict[str, Any] = {
+        name: _convert_array(name, spec, np.asarray(arrays[name]), sizes) for name, spec in specs.items()
+    }
     fields["duration_s"] = float(fields["duration_s"])
+    for key, group_class in (("contexts", Contexts), ("attributes", OfferAttributes)):
+        if group_class._fields[0] in fields:
+            fields[key] = group_class._make(map(fields.pop, group_class._fields))
     workload = Workload(**fields)
     _check_consistency(workload)
     return workload
@@ -187,4 +239,4 @@ def load_workload(path: Path | str) -> Workload:
 
 def save_workload(workload: Workload, path: Path) -> None:
     with path.open("wb") as file:
-        np.savez(file, **vars(workload))
+        np.savez(file, **workload.get_arrays())

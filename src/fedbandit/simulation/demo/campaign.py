@@ -122,12 +122,12 @@ def plan_campaign(
     time_scale: float,
     outage_percent: tuple[float, float] | None = None,
 ) -> Campaign:
-    """Cut `workload` to the horizon, and add an outage of a third of the stores.
+    """Cut `workload` to the horizon, and add an outage of a third of the stores. Store processes have no contexts.
 
     Without `outage_percent`, a workload that already has such an outage keeps its own.
     """
     horizon_s = min(workload.duration_s, real_duration_s * time_scale)
-    workload = dataclasses.replace(workload, duration_s=horizon_s)
+    workload = dataclasses.replace(workload, duration_s=horizon_s, contexts=None)
     region_size = max(1, workload.store_count // 3)
     regional_outage = None if outage_percent else _find_regional_outage(workload, region_size)
     if regional_outage is None:
