@@ -38,6 +38,7 @@ def test_requirements_are_those_of_the_full_distribution_that_the_wheel_imports(
     nodes = [node for path in wheel_directory.rglob("*.py") for node in ast.walk(ast.parse(path.read_text()))]
     modules = {node.module for node in nodes if isinstance(node, ast.ImportFrom)}
     modules |= {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
+    modules |= {"tzdata"} if "zoneinfo" in modules else set()  # zoneinfo imports it.
     packages = {module.split(".")[0] for module in modules} - sys.stdlib_module_names - {"fedbandit"}
     distributions = importlib.metadata.packages_distributions()
     names = {distributions[package][0].replace("_", "-") for package in packages}
