@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from fedbandit.simulation.engine import Settings, run_learner
+from fedbandit.simulation.engine import Customers, Settings, run_learner
 from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.learners.centralized.delays import Delays
 from fedbandit.simulation.learners.centralized.learner import CentralizedLearner
@@ -48,6 +48,8 @@ def test_it_imports_nothing_of_the_products_learner():
         ("random-chain", 600, {"end_s": 3 * DAY_S}, 43.24),
         ("retail-hard", 300, {"end_s": 8 * DAY_S, "redemption_delay_s": 4 * DAY_S}, 74.67),
         ("retail-weekly", 300, {"end_s": 8 * DAY_S, "redemption_delay_s": 4 * DAY_S, "eligibility": 0.1}, 47.92),
+        ("retail-contexts", 200, {"end_s": 8 * DAY_S}, 42.32),
+        ("retail-contexts", 200, {"end_s": 8 * DAY_S, "redemption_delay_s": 4 * DAY_S}, 168.97),
     ],
 )
 def test_its_results_are_frozen(name, store_count, settings, expected_regret):
@@ -87,6 +89,14 @@ def test_a_fall_of_the_best_offer_moves_its_path_and_not_its_spread():
     )
     assert learner.paths.log_path[:, offer].mean() == pytest.approx(np.log(0.5), abs=0.15)
     assert learner.hierarchy.get_spread(learner.offers)[offer] < 0.08
+
+
+def test_match_levels_beat_every_policy_that_ignores_them():
+    workload = generate_workload("retail-contexts", 200, seed=2)
+    result = simulate_learner(workload, "centralized", Settings(end_s=3 * DAY_S))
+    customers = Customers(workload, Settings(), np.random.default_rng(0))
+    blind_value = (customers.rates * workload.offer_value)[:, customers.active].max(axis=1)
+    assert result.regret.sum() / result.best_value.sum() < (1 - blind_value.sum() / customers.best_value.sum()) / 2
 
 
 def test_late_redemptions_do_not_bias_the_rates():

@@ -62,7 +62,7 @@ class Customers:
     """
 
     def __init__(self, workload: Workload, settings: Settings, rng: np.random.Generator) -> None:
-        self._workload = workload
+        self._workload, self.contexts = workload, workload.contexts
         self.streams = create_streams(workload.store_count, workload.offer_count, rng)
         class_count = 1 if settings.eligibility == 1.0 else CUSTOMER_CLASS_COUNT
         self._is_eligible = rng.random((class_count, workload.offer_count)) < settings.eligibility
@@ -80,7 +80,7 @@ class Customers:
         self._period, self.active, self.rates = period, active, workload.redemption_rate[phase].astype(float)
         self.can_serve = self._is_eligible & self.active  # Shape (classes, offers).
         self.best_value = np.empty((workload.store_count, len(self.can_serve)))
-        contexts = workload.contexts
+        contexts = self.contexts
         multiplier = np.ones((1, 1)) if contexts is None else contexts.context_multiplier[:, active]
         block_size = max(1, BLOCK_CELL_COUNT // max(1, len(multiplier) * active.sum()))
         for start in range(0, workload.store_count, block_size):

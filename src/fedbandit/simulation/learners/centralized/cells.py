@@ -114,7 +114,10 @@ class Round(NamedTuple):
 
 
 class Checkouts(NamedTuple):
-    """`class_values` is 0 where a class of customers is not eligible. The policy cannot read the last four."""
+    """A class of customers is a context and a set of eligible offers, and `class_values` is 0 outside that set.
+
+    `levels`, `lifts` and `multipliers` are by context and offer. The policy cannot read the last five fields.
+    """
 
     counts: IntArray
     phases: FloatArray
@@ -123,6 +126,11 @@ class Checkouts(NamedTuple):
     cumulative_probe_shares: FloatArray
     stores: IntArray
     offers: IntArray
+    levels: IntArray
+    lifts: FloatArray
+    level_sums: FloatArray
+    """The decisions and their redemptions, by match level and offer."""
+    multipliers: FloatArray
     rates: FloatArray
     best_value: FloatArray
     streams: NDArray[np.void]
@@ -458,6 +466,7 @@ def serve_checkouts(stores: Stores, prior: Prior, round_: Round, checkouts: Chec
                 )
             for position in range(min(class_count, chunk)):
                 customer_class = (position + int(phase * 1e6) + served) % class_count
+                context, eligibility = divmod(customer_class, checkouts.best_value.shape[1])
                 class_values = checkouts.class_values[customer_class]
                 shares = checkouts.cumulative_probe_shares[customer_class]
                 class_total, class_served, probed_offer = (chunk + class_count - 1 - position) // class_count, 0, 0
@@ -479,19 +488,22 @@ def serve_checkouts(stores: Stores, prior: Prior, round_: Round, checkouts: Chec
                         count = min(count, class_total - class_served)
                     class_served += count
                     cell = checkouts.stores[store], checkouts.offers[offer]
-                    rate = checkouts.rates[cell]
+                    rate = min(checkouts.rates[cell] * checkouts.multipliers[context, offer], 1.0)
                     redeemed = draw_redemptions(checkouts.streams[cell], count, rate)
                     checkouts.regret[cell[0]] += count * (
-                        checkouts.best_value[cell[0], customer_class] - values[offer] * rate
+                        checkouts.best_value[cell[0], eligibility] - values[offer] * rate
                     )
-                    table[NEW_COUNT, offer] += count
+                    checkouts.level_sums[0, checkouts.levels[context, offer], offer] += count
+                    checkouts.level_sums[1, checkouts.levels[context, offer], offer] += redeemed
+                    exposure = count * checkouts.lifts[context, offer]
+                    table[NEW_COUNT, offer] += exposure
                     table[NEW_REDEEMED, offer] += redeemed
                     best_rate, horizon = best_value / values[offer], checkouts_per_s * remaining_s[offer]
                     if round_.is_delayed:
-                        table[PENDING, offer] += count
+                        table[PENDING, offer] += exposure
                     else:
                         _observe_outcomes(
-                            table, offer, float(count), float(redeemed), best_rate, horizon, segment, round_, tuning
+                            table, offer, exposure, float(redeemed), best_rate, horizon, segment, round_, tuning
                         )
                     indexes[offer] = _compute_index(
                         table,

@@ -1,19 +1,22 @@
 """The centralized learner's step, in rounds: refit, plan probes and tests, decide in each store, and track change."""
 
+from typing import NamedTuple
+
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.learners.centralized import cells, switches
 from fedbandit.simulation.learners.centralized.columns import move_columns
 from fedbandit.simulation.learners.centralized.delays import Cohorts, Delays
 from fedbandit.simulation.learners.centralized.hierarchy import MAX_FACTOR_COUNT, Hierarchy
+from fedbandit.simulation.learners.centralized.lifts import Lifts
 from fedbandit.simulation.learners.centralized.paths import Paths
-from fedbandit.simulation.learners.centralized.probes import Outlook, plan_probe_counts
+from fedbandit.simulation.learners.centralized.probes import Supply, forecast_reports, plan_probe_shares
 from fedbandit.simulation.learners.centralized.switches import Switches
 from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
-from fedbandit.simulation.workload import Campaign
+from fedbandit.simulation.workload import MATCH_LEVEL_COUNT, Campaign
 
 FIRST_ROUND_CHECKOUTS = 30.0
 """By store. A busy step starts with a round of this size, and its rounds stay small while the estimates change."""
@@ -27,16 +30,9 @@ MAX_REFIT_INTERVAL_S = 6 * HOUR_S
 MIN_VARIANCE_REDEMPTIONS = 10.0
 """By offer. With fewer, single redemptions look like evidence of large variances."""
 MAX_HORIZON_S = 28 * DAY_S
-MAX_PROBE_GROWTH = 0.6
-SELF_LEARNING_COUNT = 2.0
-"""The redemptions, times an offer's spread, after which a store depends little on the chain's mean."""
-EXPLOITED_SPREAD_SHARE = 0.5
-PROBE_COST_SCALE = 1.0
-FUTURE_TIMES = np.array([0.12, 0.25, 0.5, 1.0, 2.0])
-"""In median delays: when the reports of a probe are valued."""
-PROBE_HORIZON_DELAYS = 0.7
-"""In median delays: the time constant after which later probes could have supplied the same information."""
 LATE_HORIZON_DELAYS = 2.0
+CONTEXT_HORIZON_SHARE = 0.05
+"""With contexts, an offer is a candidate at only a part of the checkouts."""
 CHAIN_DRIFT_SHARE = 0.6
 """Of the chain's drift, the share that shortens the stores' horizon."""
 NICHE_SEARCH_REDEMPTIONS = 100.0
@@ -44,6 +40,16 @@ NICHE_SEARCH_REDEMPTIONS = 100.0
 MODEL_ERROR_VARIANCE = 0.008
 SETTLING_S = 1800.0
 """An offer's outcomes measure change only this long after its first ones."""
+
+
+class _Classes(NamedTuple):
+    """The fields of `cells.Checkouts` that describe the classes of customers."""
+
+    values: FloatArray
+    probe_shares: FloatArray
+    levels: IntArray
+    lifts: FloatArray
+    multipliers: FloatArray
 
 
 class CentralizedLearner(Learner):
@@ -67,6 +73,7 @@ class CentralizedLearner(Learner):
         self._is_delayed = settings.outcome_delay_s + settings.redemption_delay_s > 0
         self._delays, self._cohorts = Delays(settings.outcome_window_s), Cohorts(store_count)
         self._queue, self._exposure = RedemptionQueue(), np.zeros((store_count, 0))
+        self._lifts, self._level_sums = Lifts(), np.zeros((2, MATCH_LEVEL_COUNT, 0))
         self._prior = self.hierarchy.build_prior(self.offers)
         self._path_change = self._new_information = np.zeros((len(store_counts), 0))
         self._first_checkout_s, self._time_s, self._refit_time_s = np.inf, 0.0, 0.0
@@ -124,7 +131,7 @@ class CentralizedLearner(Learner):
         tables[:] = cells.INITIAL_COLUMN[:, None]
         tables[:, :, sources >= 0] = self._stores.tables[:, :, sources[sources >= 0]]
         self._stores, self.offers = self._stores._replace(tables=tables), offers
-        for each in (self.paths, self._switches, self._cohorts):
+        for each in (self.paths, self._switches, self._cohorts, self._lifts):
             each.select_columns(sources)
         self._exposure, self._path_change, self._new_information = (
             move_columns(each, sources) for each in (self._exposure, self._path_change, self._new_information)
@@ -153,7 +160,7 @@ class CentralizedLearner(Learner):
             store_drift=store_drift_per_s * elapsed_s,
             drift_per_s=store_drift_per_s + CHAIN_DRIFT_SHARE * drift_per_day / DAY_S,
             remaining_s=np.clip(self._campaign.offer_end_s[offers] - step.start_s - wait_s, 0.0, MAX_HORIZON_S),
-            checkouts_per_s=self._checkouts_per_s,
+            checkouts_per_s=self._checkouts_per_s * (1.0 if step.customers.contexts is None else CONTEXT_HORIZON_SHARE),
             is_delayed=self._is_delayed,
             sums=np.zeros((cells.SUM_COUNT, *shape)),
             switch_counts=self._switches.counts,
@@ -176,15 +183,19 @@ class CentralizedLearner(Learner):
             self._time_s = step.end_s
         round_ = self._start_round(step, elapsed_s)
         self._order_tests(counts, round_)
-        can_serve = customers.can_serve[:, self.offers]
-        shares, is_limited = self._plan_probes(step, round_, can_serve, total)
+        classes, is_limited = self._describe_customers(step, round_.values, total)
+        self._level_sums = np.zeros((2, MATCH_LEVEL_COUNT, len(self.offers)))
         checkouts = cells.Checkouts(
             counts=counts,
             phases=self._rng.random(len(counts)),
-            class_values=np.ascontiguousarray(can_serve * round_.values),
-            cumulative_probe_shares=shares.cumsum(axis=1),
+            class_values=np.ascontiguousarray(classes.values),
+            cumulative_probe_shares=classes.probe_shares.cumsum(axis=1),
             stores=self._order,
             offers=self.offers,
+            levels=np.ascontiguousarray(classes.levels),
+            lifts=np.ascontiguousarray(classes.lifts),
+            level_sums=self._level_sums,
+            multipliers=np.ascontiguousarray(classes.multipliers),
             rates=customers.rates,
             best_value=customers.best_value,
             streams=customers.streams,
@@ -192,10 +203,13 @@ class CentralizedLearner(Learner):
         )
         cells.serve_checkouts(self._stores, self._prior, round_, checkouts, cells.TUNING)
         self._best_value = round_.sums[cells.BEST_VALUE].sum() / max(total, 1)
-        self._probe_count += total * shares.sum() / len(shares)
+        self._probe_count += total * classes.probe_shares.sum(axis=1).mean()
         self._new_count += total
+        if customers.contexts is not None:
+            self._lifts.add_decisions(self._level_sums[0])
         if self._is_delayed:
             return False
+        self._lifts.redeemed += self._level_sums[1]
         return self._update_estimates(step, round_, elapsed_s + (step.end_s - step.start_s) * 1e-3) or is_limited
 
     def _update_estimates(self, step: Step, round_: cells.Round, elapsed_s: float) -> bool:
@@ -204,16 +218,16 @@ class CentralizedLearner(Learner):
         score, information, _, _, prior_information = sums = round_.sums[: cells.BEST_VALUE]
         chain_variance, own_variance = hierarchy.chain_variance[offers], hierarchy.own_variance[:, offers]
         settling_s = SETTLING_S + self._is_delayed * self._delays.median_s / 2
+        age_s = step.start_s - np.maximum(self._campaign.offer_start_s[offers], self._first_checkout_s)
         shift = self.paths.update(
-            sums
-            * (step.start_s >= np.maximum(self._campaign.offer_start_s[offers], self._first_checkout_s) + settling_s),
+            sums * (age_s >= settling_s),
             chain_variance + MODEL_ERROR_VARIANCE,
             own_variance + MODEL_ERROR_VARIANCE,
             elapsed_s / DAY_S,
         )
         lag_product, lag_information = round_.sums[cells.LAG_PRODUCT :].sum(axis=(1, 2))
         self.paths.update_store_drift(lag_product, lag_information, elapsed_s / DAY_S)
-        # The path's factor in the exposure must not include the correction from the mode to the mean.
+        # This also takes the correction from the mode to the mean out of the round's exposure.
         self._path_change = np.exp(self.paths.log_path) - round_.path
         self._redemption_count += float((information + score).sum())
         self._new_information += prior_information
@@ -240,57 +254,30 @@ class CentralizedLearner(Learner):
         self._settled_count, self._new_count = self._settled_count + self._new_count, 0.0
         self._refit_time_s, self._new_information[:] = step.end_s, 0.0
 
-    def _plan_probes(
-        self, step: Step, round_: cells.Round, can_serve: BoolArray, total: int
-    ) -> tuple[FloatArray, bool]:
-        """Return each offer's share of each class's checkouts, and whether more probes will be needed."""
-        hierarchy, offers = self.hierarchy, self.offers
-        rate = np.minimum(self._segment_shares @ np.exp(self.get_log_rates()), cells.MAX_RATE)
-        static_variance, path_variance = hierarchy.chain_variance[offers], self.paths.offer.variance[0]
-        variance, store_spread = static_variance + path_variance, hierarchy.get_spread(offers)
-        retention = (static_variance * hierarchy.retention[offers] + path_variance) / variance
-        information = rate * np.maximum(retention, 0.01)
-        checkouts_per_s = self._checkouts_per_s.sum()
-        remaining_s = self._campaign.offer_end_s[offers] - step.start_s
-        if self._is_delayed:
-            median_s = self._delays.median_s
-            times_s = FUTURE_TIMES * median_s
-            present = self._cohorts.sum_exposure(self._delays, step.start_s)
-            pending = (
-                np.array([self._cohorts.sum_exposure(self._delays, step.start_s + each) for each in times_s]) - present
+    def _describe_customers(self, step: Step, values: FloatArray, total: int) -> tuple[_Classes, bool]:
+        """Return whether more probes will be needed too. With contexts, optimistic lifts explore in their place."""
+        can_serve, contexts = step.customers.can_serve[:, self.offers], step.customers.contexts
+        if contexts is None:
+            supply = Supply(
+                can_serve=can_serve,
+                rates=np.minimum(self._segment_shares @ np.exp(self.get_log_rates()), cells.MAX_RATE),
+                values=values,
+                store_count=len(self._order),
+                round_checkout_count=total,
+                checkouts_per_s=self._checkouts_per_s.sum(),
+                remaining_s=self._campaign.offer_end_s[self.offers] - step.start_s,
             )
-            reported_shares = self._delays.get_shares(times_s)[:, None]
-            edges_s = np.minimum(np.append(times_s / 2**0.5, times_s[-1] * 2**0.5)[:, None], remaining_s)
-            useful_s = (
-                -np.diff(np.exp(-edges_s / (PROBE_HORIZON_DELAYS * median_s)), axis=0) * PROBE_HORIZON_DELAYS * median_s
-            )
-            checkouts = checkouts_per_s * useful_s
-        else:
-            pending, reported_shares = np.zeros((1, len(offers))), np.ones((1, 1))
-            self_learning = SELF_LEARNING_COUNT * len(self._order) / (rate * store_spread)
-            useful_s = np.minimum(remaining_s, DAY_S * variance / self.paths.offer.drift_per_day + HOUR_S)
-            checkouts = np.minimum(checkouts_per_s * useful_s, self_learning * variance / static_variance)[None]
-        value, class_count = rate * round_.values, len(can_serve)
-        spread = hierarchy.segment_variance + EXPLOITED_SPREAD_SHARE * store_spread + 0.001
-        counts = np.zeros(can_serve.shape)
-        for row, is_eligible in zip(counts, can_serve, strict=True):
-            if is_eligible.sum() > 1:
-                best_value = value[is_eligible].max()
-                cost = PROBE_COST_SCALE * (best_value * np.exp(0.5 * spread**0.5) - value)
-                outlook = Outlook(
-                    np.log(value),
-                    variance,
-                    spread,
-                    pending * information,
-                    reported_shares * information,
-                    checkouts / class_count,
-                    cost,
-                )
-                row[is_eligible] = plan_probe_counts(Outlook._make(each[..., is_eligible] for each in outlook))
-        limit = np.inf if self._is_delayed else MAX_PROBE_GROWTH / (variance * information)
-        shares = counts * np.minimum(1.0, limit / (counts.sum(axis=0) + 1e-9)) * class_count / max(total, 1)
-        is_limited = bool((counts.sum(axis=0) > limit).any())
-        return shares / np.maximum(shares.sum(axis=1, keepdims=True), 1.0), is_limited
+            forecast = forecast_reports(self._delays, self._cohorts, step.start_s, supply) if self._is_delayed else None
+            shares, is_limited = plan_probe_shares(self.hierarchy, self.paths, self.offers, supply, forecast)
+            ones = np.ones((1, len(values)))
+            return _Classes(can_serve * values, shares, np.zeros(ones.shape, np.int64), ones, ones), is_limited
+        levels, exposure = contexts.context_match[:, self.offers], self._lifts.counts
+        if self._is_delayed and exposure.any():
+            exposure = self._lifts.cohorts.compute_exposure(self._delays, step.start_s, step.start_s)[0]
+        lifts, optimistic_lifts = self._lifts.estimate_lifts(exposure, levels, self._rng)
+        class_values = (optimistic_lifts[:, None] * can_serve * values).reshape(-1, len(values))
+        multipliers = contexts.context_multiplier[:, self.offers].astype(float)
+        return _Classes(class_values, np.zeros(class_values.shape), levels, lifts, multipliers), False
 
     def _order_tests(self, counts: IntArray, round_: cells.Round) -> None:
         if not (total := counts.sum()):
@@ -308,14 +295,21 @@ class CentralizedLearner(Learner):
         self._stores.tables[stores, cells.TEST_RATIO, columns] = 1.0
 
     def _queue_redemptions(self, step: Step) -> None:
-        """The queue stands for the customers. The policy sees only what leaves it."""
+        """The queue stands for the customers. The policy sees only what leaves it, labelled by offer and level."""
         counts, redeemed = self._stores.tables[:, cells.NEW_COUNT], self._stores.tables[:, cells.NEW_REDEEMED]
         self._cohorts.add_decisions(step.start_s, step.end_s, counts)
         self._delays.add_decisions(step.start_s, step.end_s, int(counts.sum()))
         stores, columns = (np.repeat(each, redeemed[redeemed > 0].astype(int)) for each in np.nonzero(redeemed))
         decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
         report_s = decision_s + draw_delays_s(len(stores), self._settings, self._rng)
-        self._queue.add_redemptions(Redemptions(stores, self.offers[columns], decision_s, report_s))
+        levels = np.zeros(len(stores), np.int64)
+        if step.customers.contexts is not None:
+            self._lifts.cohorts.add_decisions(step.start_s, step.end_s, self._level_sums[0])
+            level_counts = self._level_sums[1].T.astype(int)
+            order = np.lexsort([self._rng.random(len(stores)), columns])
+            levels[order] = np.repeat(np.arange(level_counts.size) % MATCH_LEVEL_COUNT, level_counts.ravel())
+        labels = self.offers[columns] * MATCH_LEVEL_COUNT + levels
+        self._queue.add_redemptions(Redemptions(stores, labels, decision_s, report_s))
 
     def _receive_reports(self, step: Step) -> None:
         """Observe the reports since the last step, against the decisions that were expected to be reported in it."""
@@ -323,8 +317,10 @@ class CentralizedLearner(Learner):
         round_, tables = self._start_round(step, step.start_s - previous_s), self._stores.tables
         if reports := self._queue.take_redemptions(step.start_s):
             self._delays.add_reports(reports.decision_s, reports.report_s)
-            is_active = np.isin(reports.offers, self.offers)
-            columns = np.searchsorted(self.offers, reports.offers[is_active])
+            offers, levels = np.divmod(reports.offers, MATCH_LEVEL_COUNT)
+            is_active = np.isin(offers, self.offers)
+            columns = np.searchsorted(self.offers, offers[is_active])
+            np.add.at(self._lifts.redeemed, (levels[is_active], columns), 1.0)
             np.add.at(tables[:, cells.NEW_REDEEMED], (reports.stores[is_active], columns), 1.0)
         self._delays.fit_shares(step.start_s)
         previous, growth = self._cohorts.compute_exposure(self._delays, previous_s, step.start_s)
@@ -334,9 +330,7 @@ class CentralizedLearner(Learner):
         self.hierarchy.log_mean -= np.log(ratio)
         tables[:, cells.PRIOR_RATE] /= ratio
         self._exposure = previous.astype(float) + growth
-        tables[:, cells.NEW_COUNT], tables[:, cells.PENDING] = (
-            growth,
-            np.maximum(self._cohorts.totals - self._exposure, 0),
-        )
+        tables[:, cells.NEW_COUNT] = growth
+        tables[:, cells.PENDING] = np.maximum(self._cohorts.totals - self._exposure, 0)
         cells.observe_late_outcomes(self._stores, round_, cells.TUNING)
         self._update_estimates(step, round_, step.start_s - previous_s)
