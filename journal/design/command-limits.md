@@ -46,3 +46,8 @@ Comparing accounts by identity needs no hook, but every upload and heartbeat cha
 loading a snapshot 0.8 s, and the first and each tenth minute's refresh of the estimator's inputs. A late copy that alone has a change of every store
 must go in one command, because two replicas' parts could interleave and leave the older value: 7 s. A chain from 0.3.0 reads
 all stores for each enrolment until `set-budget` has recorded a default.
+
+**On three replicas** with 250,000 stores, sharing three cores (`benchmarks.admin_commands`, one run, with the writing of `store.toml` files disabled):
+the longest wait of a store was 0.05 s in a change of one record, 0.7 s in `set-budget`, and 1.0 s in an import, a rotation or a listing of all stores.
+The restore took 27 s, and the cluster was ready 9 s later. A run that did write the files saw waits of 14 s and 9 s during the imports, on a host
+that other work had overloaded; I did not find their cause.

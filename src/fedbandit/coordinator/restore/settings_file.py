@@ -11,13 +11,13 @@ from collections.abc import Iterator
 import msgspec
 from msgspec.structs import asdict, replace
 
+from fedbandit.coordinator.restore.migrations import decode_first_format
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.results.records import Period
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
-from fedbandit.replication.state_machine import check_format_version
 
 logger = logging.getLogger(__name__)
 
@@ -39,12 +39,6 @@ class _Frame(msgspec.Struct, frozen=True, array_like=True):
     """With `fields`, those of `Settings.results`. One that an earlier update has is only its `start_ms`."""
 
 
-class _FirstFormat(msgspec.Struct, frozen=True, array_like=True):
-    format_version: int
-    cluster_id: str
-    settings: Settings
-
-
 def encode_settings(settings: Settings, cluster_id: str) -> bytes:
     header = b"%s%d\n" % (_HEADER_PREFIX, FORMAT_VERSION)
     return b"".join([header, *_encode_frames(settings, None, cluster_id)])
@@ -57,7 +51,7 @@ def encode_update(settings: Settings, previous: Settings, cluster_id: str) -> by
 
 def decode_settings(content: bytes, cluster_id: str | None, description: str) -> Settings:
     """Raise `FedbanditError` if `content` is damaged or of another cluster. `description` names it in the message."""
-    decode_content = _decode_updates if content.startswith(_HEADER_PREFIX) else _decode_first_format
+    decode_content = _decode_updates if content.startswith(_HEADER_PREFIX) else decode_first_format
     stored_cluster_id, settings = decode_content(content, description)
     if cluster_id not in (None, stored_cluster_id):
         raise ProtocolError(f"{description} is of cluster {stored_cluster_id!r}, not of {cluster_id!r}")
@@ -119,10 +113,3 @@ def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
         settings, accounts=list(accounts.values()), contacted_store_ids=list(contacts), contacts=contacts
     )
     return frames[0].cluster_id, settings
-
-
-def _decode_first_format(content: bytes, description: str) -> tuple[str, Settings]:
-    encoded = verify_checksum(content, description)
-    check_format_version(encoded, (1,), description)
-    file = decode_message(encoded, _FirstFormat)
-    return file.cluster_id, file.settings
