@@ -136,6 +136,7 @@ class StoreClient:
         self._sync_request_count = 0
         self._is_closed = self._is_finished = self._has_close_returned = False
         self._close_error: Exception | None = None
+        self._logged_error: str | None = None
         self._step_lock = threading.Lock()
         self._wakeup = self.wakeup_class()
         if has_workers and self._engine.store.database is not None:
@@ -348,21 +349,33 @@ class StoreClient:
         self._save_and_unlock()
 
     def _run_steps(self) -> None:
-        clock, logged_error = self._dependencies.clock, None
+        """The thread must survive every error, or the store would never persist or sync again."""
+        clock = self._dependencies.clock
+
+        def get_retry_delay_s() -> float:
+            end_s = clock.get_monotonic_s()
+            return find_next_slot_s(start_s, PERSIST_INTERVAL_REAL_S * clock.scale, end_s) - end_s
+
         while True:
             start_s = clock.get_monotonic_s()
             try:
-                self._wakeup.wait(clock.to_real_s(self.run_step()), self._engine.reply_descriptor)
+                delay_s = self.run_step()
             except ClosedError:
                 return
-            except Exception as error:  # The thread must survive, or the store would never persist or sync again.
-                self._engine.store.synchronizer.last_error = f"internal error: {error!r}"
-                if repr(error) != logged_error:  # A log handler blocks once its pipe is full.
-                    logger.exception("a background step failed")
-                logged_error, end_s = repr(error), clock.get_monotonic_s()
-                time.sleep(
-                    clock.to_real_s(find_next_slot_s(start_s, PERSIST_INTERVAL_REAL_S * clock.scale, end_s) - end_s)
-                )
+            except Exception as error:
+                self._report_error(error)
+                delay_s = get_retry_delay_s()
+            try:
+                self._wakeup.wait(clock.to_real_s(delay_s), self._engine.reply_descriptor)
+            except Exception as error:
+                self._report_error(error)
+                time.sleep(clock.to_real_s(get_retry_delay_s()))
+
+    def _report_error(self, error: Exception) -> None:
+        self._engine.store.synchronizer.last_error = f"internal error: {error!r}"
+        if repr(error) != self._logged_error:  # A log handler blocks once its pipe is full.
+            logger.exception("a background step failed")
+        self._logged_error = repr(error)
 
 
 def _describe_stack(thread: threading.Thread) -> str:
