@@ -1,6 +1,7 @@
 """A large chain's reports run in a second process, which is never behind the core and whose failure costs only time."""
 
 import contextlib
+import gzip
 import json
 import signal
 
@@ -9,8 +10,9 @@ import pytest
 
 from fedbandit.admin.client import UnavailableError
 from fedbandit.coordinator.admin import schema
-from fedbandit.coordinator.operator_changes.changes import UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
 from fedbandit.coordinator.reporting.forwarding import REPORTER_NAME
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.refusals import RefusedError
 from tests.admin.harness import Chain, run_load
 from tests.coordinator.live import ReplicaClient
@@ -57,6 +59,18 @@ def test_every_report_includes_the_last_acknowledged_change_under_load_and_fault
             if value == 20:
                 chain.cluster.start_replica(leader)
             assert [wait_until(lambda index=index: read_value(chain, index)) for index in range(3)] == [value] * 3
+
+
+def test_large_report_is_compressed_only_for_a_client_that_accepts_gzip(tmp_path):
+    with run_chain_with_reporters(tmp_path / "chain", 1) as chain:
+        chain.admin.submit_change(UpsertOffers(tuple(Offer(str(index), name="x" * 200) for index in range(1_500))))
+        assert len(chain.admin.get_estimates()) == 2 * 1_502
+        headers, client = {"Authorization": f"Bearer {chain.admin.config.token}"}, ReplicaClient(chain.deployment)
+        plain, compressed = (
+            client.send("GET", schema.ESTIMATES_PATH, None, headers | {"Accept-Encoding": codings})[1]
+            for codings in ("gzip;q=0", "br, gzip")
+        )
+        assert len(json.loads(plain)) == len(json.loads(gzip.decompress(compressed))) == 2 * 1_502
 
 
 def test_stopped_process_blocks_no_change_or_status_and_catches_up(tmp_path):

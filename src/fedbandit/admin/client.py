@@ -1,6 +1,7 @@
 """Clients of the coordinator's and the aggregator's admin API, with failover between the replicas."""
 
 import contextlib
+import gzip
 import http.client
 import secrets
 import ssl
@@ -82,7 +83,11 @@ class ServiceClient(Generic[ConfigT]):
         connection = http.client.HTTPSConnection(
             urlsplit(replica_url).netloc, timeout=CONNECT_TIMEOUT_S, context=context
         )
-        headers = {"authorization": f"Bearer {self.config.token}", "content-type": "application/json"}
+        headers = {
+            "authorization": f"Bearer {self.config.token}",
+            "content-type": "application/json",
+            "accept-encoding": "gzip",
+        }
         try:
             with contextlib.closing(connection):
                 connection.connect()
@@ -93,6 +98,8 @@ class ServiceClient(Generic[ConfigT]):
                         connection.request("GET" if body is None else "POST", path, body, headers)
                     response = connection.getresponse()
                 content = response.read()
+            if response.getheader("content-encoding") == "gzip":
+                content = gzip.decompress(content)
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(str(error) or type(error).__name__) from error
         if response.status == http.HTTPStatus.OK:

@@ -27,6 +27,7 @@ class HttpRequest(msgspec.Struct, frozen=True, array_like=True, tag=0):
     """Empty if the request has no credentials."""
     body: bytes | None
     """None while the worker has not read the body. `CONTINUE_STATUS` makes it forward the request again, with it."""
+    accepts_gzip: bool = False
 
 
 class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -51,6 +52,11 @@ RequestParser = Callable[[bytes, bytes], Any]
 """Runs in a worker. Turns (token hash, body) into a request for the core, or raises `ProtocolError`."""
 
 Respond = Callable[[Response], None]
+
+
+def accepts_gzip(accept_encoding: str) -> bool:
+    """A coding with parameters, such as `gzip;q=0`, does not count."""
+    return "gzip" in map(str.strip, accept_encoding.lower().split(","))
 
 
 def generate_token() -> str:

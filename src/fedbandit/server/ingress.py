@@ -31,6 +31,7 @@ from fedbandit.server.http import (
     HttpRequest,
     RequestParser,
     Response,
+    accepts_gzip,
     encode_json_refusal,
     encode_refusal,
     hash_token,
@@ -158,7 +159,8 @@ class Ingress:
         method = "GET" if scope.method == "HEAD" else scope.method  # The HTTP server omits the response's body.
         if not token_hash and method == "GET":  # A browser adds Basic credentials to forged requests too.
             token_hash = _hash_basic_password(authorization)
-        request = HttpRequest(method, scope.path, scope.query_string, token_hash, body)
+        is_gzip_accepted = accepts_gzip(scope.headers.get("accept-encoding", ""))
+        request = HttpRequest(method, scope.path, scope.query_string, token_hash, body, is_gzip_accepted)
         self._core.forward(request, functools.partial(self._receive_route_response, protocol, request))
 
     def _receive_route_response(self, protocol: HTTPProtocol, request: HttpRequest, response: Response) -> None:

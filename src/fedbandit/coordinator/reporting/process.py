@@ -1,6 +1,7 @@
 """The report process: applies the log entries that the core forwards, and runs the handlers of the reports."""
 
 import asyncio
+import gzip
 import importlib
 import logging
 import socket
@@ -22,6 +23,8 @@ from fedbandit.server.replica_status import ReplicaStatus
 
 logger = logging.getLogger(__name__)
 
+MIN_COMPRESSED_BYTES = 1_000_000
+"""The core and an ingress worker each copy the body, which blocks them for about 3 ms per MB."""
 NICENESS = 5
 ROUTES_MODULE_NAME = "fedbandit.coordinator.admin.routes"
 """Importing it registers every report."""
@@ -54,7 +57,11 @@ def apply_job(replicated: ReplicatedState[CoordinatorMachine], job: ReportJob) -
 
 async def _run_report(job_id: int, context: _Context, report: ReportRequest) -> ReportReply:
     try:
-        return ReportReply(job_id, await REPORT_HANDLERS[report.handler_name](context, report.request))
+        response = await REPORT_HANDLERS[report.handler_name](context, report.request)
+        if report.request.accepts_gzip and len(response.body) >= MIN_COMPRESSED_BYTES:
+            body = await asyncio.to_thread(gzip.compress, response.body, compresslevel=1)
+            response = Response(response.status, body, [*(response.headers or ()), ("content-encoding", "gzip")])
+        return ReportReply(job_id, response)
     except RefusedError as error:
         return ReportReply(job_id, refusal=error.refusal)
     except (InputError, ProtocolError) as error:
