@@ -1,4 +1,4 @@
-# A holdout's interval is too narrow for very skewed stores (open)
+# A holdout's interval is too narrow for very skewed stores
 
 - **Found by:** A lead of an independent tester (a model) of the operator's tools, reproduced with `benchmarks.holdout_coverage`.
 - **Symptom:** With log standard deviations of 1.5 for traffic and 1 for the stores' rates, the 95% interval covered 91% to 94% of the draws in chains of

@@ -40,5 +40,7 @@ silently. Eight earlier fixes had each added a case to `is_outdated`.
 
 ## Measurements
 
-`python -m benchmarks.recorded_results`, with 120,000 stores and 600 offers: a day takes 81 kB with 8 segments and 180 kB
+`python -m benchmarks.recorded_results`, with 120,000 stores and 600 offers: a day takes 81 kB with 8 segments and 157 kB
 with 256, of which 45 kB go when it becomes final. As plain 16-bit floats, the rates of 256 segments took 1.7 MB.
+With 150 real stores whose level falls by a quarter each day, two ended offers stayed at 26.8% and 30.2% (true: 25% and
+30%) when a new segment was enrolled. In 0.3.0 they fell to 14.4% and 18.0%.
