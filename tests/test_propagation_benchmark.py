@@ -18,7 +18,7 @@ def test_every_recall_reaches_every_store(tmp_path, pytestconfig):
     assert figures["store_count"] == 20 and figures["p99_s"] is not None
     sizes = figures["exchange_bytes"]
     assert 1e6 > figures["idle_bytes_per_store_day"] > 144 * sizes["download"] + 3_000 * sizes["heartbeat"] > 400_000
-    assert 0 < figures["recall_bytes_per_store"] < 800
+    assert 0 < figures["recall_bytes_per_store"] < 800 and figures["longest_gap_s"] > 0
 
 
 def test_store_that_a_change_misses_is_infinitely_late():

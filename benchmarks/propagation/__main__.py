@@ -9,6 +9,7 @@ import click
 import numpy as np
 
 from benchmarks.propagation.changes import submit_changes, summarize_arrivals
+from benchmarks.propagation.probe import PROBE_INTERVAL_S, find_longest_gap_s, run_uploads
 from benchmarks.propagation.stores import INTERVAL_JITTER, WatchLoad
 from benchmarks.propagation.traffic import STEADY_INTERVAL_S, compute_daily_bytes, measure_exchanges
 from benchmarks.storm.chain import create_chain
@@ -66,19 +67,27 @@ def main(
         window_s, phase_s = max(window_s, interval_s), phase_s + interval_s * (1 + INTERVAL_JITTER)
     with tempfile.TemporaryDirectory() as directory:
         options = {"replica_count": replica_count, "worker_count": max(1, len(cpu_sets[0]) - 1)}
-        chain = create_chain(Path(directory), store_count, offer_count, exchange_count=UPLOAD_COUNT, **options)
+        exchange_count = UPLOAD_COUNT + int(phase_s * CHANGE_COUNT / PROBE_INTERVAL_S)
+        chain = create_chain(Path(directory), max(store_count, exchange_count), offer_count, exchange_count, **options)
         config = chain.admin_config
-        with LocalCluster(chain.replica_config_paths, cpu_sets=cpu_sets) as cluster, ThreadPoolExecutor(1) as executor:
-            run_load(Load(config.replica_urls, config.ca_certificate, chain.exchanges, 1.0), generator_cpus)
+        with LocalCluster(chain.replica_config_paths, cpu_sets=cpu_sets) as cluster, ThreadPoolExecutor(2) as executor:
+            run_load(
+                Load(config.replica_urls, config.ca_certificate, chain.exchanges[:UPLOAD_COUNT], 1.0), generator_cpus
+            )
             time.sleep(MIN_PHASE_S)
             monitor = ServerMonitor({cpu for cpus in cpu_sets for cpu in cpus})
             monitor.start_measurement()
             idle_memory_bytes = monitor.peak_memory_bytes
 
+            probe_figures = {}
+
             def run_operator() -> tuple[list, float | None]:
                 times_s = time.time() + window_s + phase_s * (1 + np.arange(CHANGE_COUNT + 1))
+                time.sleep(times_s[0] - time.time())
+                arguments = (config.replica_urls, config.ca_certificate, chain.exchanges[UPLOAD_COUNT:], times_s[-1])
+                uploads = executor.submit(run_uploads, *arguments)
                 changes = submit_changes(chain, times_s[:-1].tolist())
-                time.sleep(max(0.0, times_s[-1] - time.time()))
+                probe_figures["longest_gap_s"] = find_longest_gap_s(uploads.result(), times_s[0], times_s[-1])
                 monitor.sample_processes()
                 if replica_count == 1:
                     return changes, None
@@ -87,9 +96,9 @@ def main(
                 return changes, fault_s
 
             duration_s, futures = window_s + phase_s * (CHANGE_COUNT + 2.5), []
-            load = WatchLoad(chain, list(chain.tokens), window_s, duration_s, interval_s, mode == "held")
+            load = WatchLoad(chain, list(chain.tokens)[:store_count], window_s, duration_s, interval_s, mode == "held")
             result = run_load(load, generator_cpus, lambda: futures.append(executor.submit(run_operator)))
-            figures = summarize_arrivals(result, *futures[0].result())
+            figures = summarize_arrivals(result, *futures[0].result()) | probe_figures
             sizes = measure_exchanges(chain.first_store_config)
     publication_interval_s, measured_sizes = DAY_S / MAX_PUBLICATIONS_PER_DAY, sizes
     sizes = sizes._replace(model=max(sizes.model, MATURE_MODEL_BYTES))

@@ -21,16 +21,18 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.protocol.messages import (
+    HEARTBEAT,
     RESERVE_PATH,
     UPLOAD_PATH,
     VIEW_PATH,
+    Hold,
     ReserveRequest,
     UploadReply,
     UploadRequest,
     ViewRequest,
 )
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import KnownSections
+from fedbandit.protocol.view import KnownSections, compute_tag
 from fedbandit.server.channel import Channel
 from fedbandit.server.children import run_child
 from fedbandit.server.config import load_replica_config
@@ -44,17 +46,16 @@ from tests.waiting import wait_until
 RESERVATION = encode_message(ReserveRequest("store-0", 1, compute_digest(b""), 100))
 
 
-@pytest.fixture(scope="module", params=[False, True], ids=["granian-tls", "tls-relay"])
-def allow_slow_handshakes(request):
+@pytest.fixture(scope="module", params=[10, 60], ids=["granian-tls", "tls-relay"])
+def handshake_timeout_s(request):
     return request.param
 
 
 @pytest.fixture(scope="module")
-def deployment(tmp_path_factory, allow_slow_handshakes):
+def deployment(tmp_path_factory, handshake_timeout_s):
     deployment = create_test_deployment(tmp_path_factory.mktemp("deployment"))
-    if allow_slow_handshakes:
-        (path,) = deployment.replica_config_paths
-        path.write_text(f"allow_slow_handshakes = true\n{path.read_text()}")
+    (path,) = deployment.replica_config_paths
+    path.write_text(f"handshake_timeout_s = {handshake_timeout_s}\n{path.read_text()}")
     return deployment
 
 
@@ -142,13 +143,13 @@ def test_head_has_the_headers_of_get_and_no_body(client, path):
 
 
 @pytest.mark.slow
-def test_handshake_may_take_as_long_as_the_round_trip_of_a_congested_link(client, allow_slow_handshakes, request):
-    if not allow_slow_handshakes:
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="granian's timeout is 10 s"))
+def test_handshake_may_take_as_long_as_its_configured_timeout(client, handshake_timeout_s):
     context = ssl.create_default_context(cadata=client.deployment.admin_config.ca_certificate)
     with client.connect() as connection, socket.create_connection((connection.host, connection.port)) as stream:
         is_closed = bool(multiprocessing.connection.wait([stream], 25))
-        assert not is_closed
+        assert is_closed == (handshake_timeout_s < 25)
+        if is_closed:
+            return
         connection.sock = context.wrap_socket(stream, server_hostname=connection.host)
         connection.request("GET", "/healthz")
         assert connection.getresponse().status == 200
@@ -241,3 +242,13 @@ def test_content_length_with_thousands_of_leading_zeros_is_read(client):
         )
         response = connection.getresponse()
         check_refusal(client, (response.status, response.read()), RefusalCode.MALFORMED, "invalid ReserveRequest")
+
+
+def test_heartbeats_precede_the_reply_and_leave_the_connection_usable(client):
+    known = KnownSections(compute_tag(client.download("store-9").view.catalogue))
+    body = encode_message(ViewRequest("store-9", known, hold=Hold(2, 3, heartbeat_s=1)))
+    with client.connect() as connection:
+        for _ in range(2):
+            connection.request("POST", VIEW_PATH, body, client.get_headers("store-9"))
+            content = connection.getresponse().read()
+            assert content.startswith(HEARTBEAT) and content.lstrip(HEARTBEAT).startswith((200).to_bytes(2))

@@ -26,7 +26,7 @@ def test_relay_passes_every_byte_and_the_end_of_the_connection(tmp_path, is_clie
         listener = Listener(*listening_socket.getsockname(), *map(str, paths))
         async with (
             await asyncio.start_unix_server(lambda *streams: accepted.put_nowait(streams), address),
-            await start_relay(listening_socket, listener.create_tls_context(), address),
+            await start_relay(listening_socket, listener.create_tls_context(), address, 60),
         ):
             context = ssl.create_default_context(cadata=authority.certificate_pem.decode())
             ends = [await asyncio.open_connection(listener.address, listener.port, ssl=context), await accepted.get()]
@@ -52,7 +52,7 @@ def test_slow_client_gets_the_whole_reply_after_the_http_server_has_closed(tmp_p
         listener = Listener(*listening_socket.getsockname(), *map(str, paths))
         async with (
             await asyncio.start_unix_server(lambda *streams: accepted.put_nowait(streams), address),
-            await start_relay(listening_socket, listener.create_tls_context(), address),
+            await start_relay(listening_socket, listener.create_tls_context(), address, 60),
         ):
             with context.wrap_socket(socket.socket(), server_hostname=listener.address) as client:
                 client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4_096)
@@ -80,7 +80,7 @@ def test_silent_client_is_disconnected_after_the_http_server_has_closed(tmp_path
         listener = Listener(*listening_socket.getsockname(), *map(str, paths))
         async with (
             await asyncio.start_unix_server(lambda _, writer: writer.close(), address),
-            await start_relay(listening_socket, listener.create_tls_context(), address),
+            await start_relay(listening_socket, listener.create_tls_context(), address, 60),
         ):
             with context.wrap_socket(socket.socket(), server_hostname=listener.address) as client:
                 await asyncio.to_thread(client.connect, (listener.address, listener.port))

@@ -17,12 +17,13 @@ from fedbandit.replication.configuration import Port, ReplicationConfiguration, 
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Log
 from fedbandit.replication.state_machine import MachineT
-from fedbandit.server.https import Listener
+from fedbandit.server.https import GRANIAN_HANDSHAKE_TIMEOUT_S, Listener
 
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
 DEFAULT_REPORT_PROCESS_SIZE = 20_000
 DEFAULT_MAX_DOWNTIME_DAYS = 7.0
 MAX_DEFAULT_WORKER_COUNT = 4
+SLOW_HANDSHAKE_TIMEOUT_S = 60.0
 LOG_REQUESTS_PER_ROUND = 1.25
 """A round of group commit fails after this many request timeouts of the log."""
 
@@ -38,9 +39,11 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     key_path: str
     worker_count: Annotated[int, Meta(ge=1, le=256)] | None = None
     """The number of ingress processes. Default: one less than the number of cores, at least 1 and at most 4."""
+    handshake_timeout_s: Annotated[float, Meta(ge=1, le=600)] = GRANIAN_HANDSHAKE_TIMEOUT_S
+    """Raise it if a store's link has a round trip of 10 s or more. Any other value than the default multiplies the
+    ingress's CPU time and descriptors (journal/bugs/n-slow-link.md)."""
     allow_slow_handshakes: bool = False
-    """Set it if a store's link has a round trip of 10 s or more. It is off because it multiplies the ingress's CPU time
-    and descriptors (journal/bugs/n-slow-link.md)."""
+    """In a file of version 0.3.0, it stands for `SLOW_HANDSHAKE_TIMEOUT_S`."""
     min_snapshot_interval_bytes: Annotated[int, Meta(ge=1)] = DEFAULT_SNAPSHOT_INTERVAL_BYTES
     """A snapshot replaces the log when the log exceeds both this size and the size of the last snapshot."""
     min_report_process_size: Annotated[int, Meta(ge=0)] = DEFAULT_REPORT_PROCESS_SIZE
@@ -76,9 +79,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
     @property
     def listener(self) -> Listener:
-        return Listener(
-            self.listen_address, self.port, self.certificate_path, self.key_path, self.allow_slow_handshakes
-        )
+        timeout_s = SLOW_HANDSHAKE_TIMEOUT_S if self.allow_slow_handshakes else self.handshake_timeout_s
+        return Listener(self.listen_address, self.port, self.certificate_path, self.key_path, timeout_s)
 
     def create_group_commit(self, log: Log, machine: MachineT) -> GroupCommit[MachineT]:
         quorum_timeout_s = self.replication.request_timeout_s * LOG_REQUESTS_PER_ROUND

@@ -33,6 +33,8 @@ from fedbandit.server.overload import BACKLOG, AdmissionControl, CoreLoad, reduc
 
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
+GRANIAN_HANDSHAKE_TIMEOUT_S = 10.0
+"""It cannot be changed."""
 BODY_TIMEOUT_S = 60.0
 BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
 MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
@@ -55,11 +57,15 @@ class Listener(msgspec.Struct, frozen=True):
     port: int
     certificate_path: str
     key_path: str
-    allow_slow_handshakes: bool = False
+    handshake_timeout_s: float = GRANIAN_HANDSHAKE_TIMEOUT_S
+
+    @property
+    def needs_relay(self) -> bool:
+        return self.handshake_timeout_s != GRANIAN_HANDSHAKE_TIMEOUT_S
 
     @property
     def descriptors_per_connection(self) -> int:
-        return tls_relay.DESCRIPTORS_PER_CONNECTION if self.allow_slow_handshakes else 1
+        return tls_relay.DESCRIPTORS_PER_CONNECTION if self.needs_relay else 1
 
     def create_tls_context(self) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -205,10 +211,11 @@ async def serve_https(handle_request: RequestHandler, listener: Listener, core_l
     listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))
     admission = AdmissionControl(listening_socket, core_load, listener.descriptors_per_connection)
     queue = _RequestQueue(handle_request, admission)
-    if listener.allow_slow_handshakes:
+    if listener.needs_relay:
         http_address = f"\0fedbandit-{secrets.token_hex(16)}"  # An abstract address leaves no file after SIGKILL.
         _start_granian(_granian.UnixListenerSpec(http_address, file_limit, None).build(), queue)
-        async with await tls_relay.start_relay(listening_socket.dup(), listener.create_tls_context(), http_address):
+        context, timeout_s = listener.create_tls_context(), listener.handshake_timeout_s
+        async with await tls_relay.start_relay(listening_socket.dup(), context, http_address, timeout_s):
             await queue.abandon_late_reads()
     else:
         _start_granian(socket_holder, queue, listener.certificate_path, listener.key_path)

@@ -77,11 +77,19 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True, tag=-1):
 
 
 class Ingress:
-    def __init__(self, parsers: Mapping[str, RequestParser], core: CoreLink, worker_count: int) -> None:
+    def __init__(
+        self,
+        parsers: Mapping[str, RequestParser],
+        core: CoreLink,
+        worker_count: int,
+        descriptors_per_connection: int = 1,
+    ) -> None:
         self._parsers = parsers
         self._core = core
         self._max_queue_length = MAX_CORE_QUEUE_LENGTH // worker_count
-        max_held_count = int(min(raise_file_limit(), MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE)
+        max_held_count = int(
+            min(raise_file_limit() // descriptors_per_connection, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE
+        )
         self._downloads = HeldDownloads(core.forward, max_held_count, -(-MAX_FORWARDED_HOLD_COUNT // worker_count))
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
@@ -208,7 +216,8 @@ async def run_worker(connection: socket.socket, settings: IngressSettings) -> No
             os.sched_setaffinity(0, cpus[1:])  # The core then finds a CPU on which it waits for no worker.
     core = LocalCoreLink(os.getppid())
     await core.channel.connect(connection)
-    ingress = Ingress(pkgutil.resolve_name(settings.parsers_name), core, settings.worker_count)
+    parsers = pkgutil.resolve_name(settings.parsers_name)
+    ingress = Ingress(parsers, core, settings.worker_count, settings.listener.descriptors_per_connection)
     tasks = map(asyncio.create_task, (ingress.serve(settings.listener), ingress.send_heartbeats(core.channel)))
     done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
     if error := done.pop().exception():

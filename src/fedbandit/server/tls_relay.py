@@ -9,7 +9,6 @@ import ssl
 
 from fedbandit.server.overload import BACKLOG
 
-HANDSHAKE_TIMEOUT_S = 60.0
 SHUTDOWN_TIMEOUT_S = 4_500.0
 """Includes sending a buffered reply. A store accepts 8 MiB at 2,000 bytes/s."""
 CLOSE_CHECK_INTERVAL_S = 10.0
@@ -20,14 +19,16 @@ _SIOCOUTQNSD = 0x894B
 """Linux's ioctl for the number of bytes that a socket has yet to send."""
 
 
-async def start_relay(listening_socket: socket.socket, context: ssl.SSLContext, http_address: str) -> asyncio.Server:
+async def start_relay(
+    listening_socket: socket.socket, context: ssl.SSLContext, http_address: str, handshake_timeout_s: float
+) -> asyncio.Server:
     """Connect each client of `listening_socket` to the Unix socket `http_address`."""
     return await asyncio.start_server(
         functools.partial(_relay_connection, http_address),
         sock=listening_socket,
         backlog=BACKLOG,
         ssl=context,
-        ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+        ssl_handshake_timeout=handshake_timeout_s,
         ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_S,
     )
 

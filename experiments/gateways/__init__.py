@@ -1,0 +1,1 @@
+"""A prototype of `fedbandit gateway`: the replicas' own ingress, on another machine (journal/design/gateways.md)."""
