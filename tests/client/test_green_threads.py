@@ -1,6 +1,5 @@
 """Under gevent's and eventlet's patches, a store works or refuses to open, and a terminal works."""
 
-import importlib.util
 import select
 import subprocess
 import sys
@@ -46,8 +45,6 @@ print(decision_id)
 
 
 def run_script(patch, script, *arguments, content=b""):
-    if not all(map(importlib.util.find_spec, ("gevent", "eventlet"))):
-        pytest.skip("gevent or eventlet is not installed")
     command = [sys.executable, "-c", patch + script, *arguments]
     return subprocess.check_output(command, input=content, timeout=100).decode().strip()
 
