@@ -76,8 +76,17 @@ class Copies:
         grants, other_grants = self._grants.get(digest), self._grants.get(other_digest)
         return bool(grants and other_grants) and grants[0].version < other_grants[0].version
 
-    def is_first_granted_after(self, digest: bytes, time_s: float) -> bool:
-        return digest in self._grants and all(grant.sent.time_s > time_s for grant in self._grants[digest])
+    def is_first_granted_after(self, digest: bytes, upload: Exchange) -> bool:
+        """Return whether `digest` got its grant in a later epoch than every one that preceded `upload` of its bytes."""
+        upload_grants = self._grants.get(compute_digest(upload.request.sealed_bytes), [])
+        epochs = [
+            grant.version.epoch for grant in upload_grants if grant.returned and grant.received_s < upload.sent.time_s
+        ]
+        return (
+            bool(epochs)
+            and digest in self._grants
+            and all(each.version.epoch > max(epochs) for each in self._grants[digest])
+        )
 
     def is_hidden(self, digest: bytes, lineage: str) -> bool:
         """Return whether a restore has lost the grant of `digest` to another copy, and `lineage` cannot notice that."""

@@ -16,6 +16,7 @@ from fedbandit.protocol.messages import RESERVE_PATH
 from tests.faults import chain, events
 from tests.faults.checkers import find_violations
 from tests.faults.in_process import Delivery, SimulatedStore, Simulation
+from tests.faults.test_customer_budget import upload_increments
 
 TINY_EPSILON = 0.38
 """Pays for four increments."""
@@ -35,8 +36,6 @@ deliveries = st.lists(st.one_of(st.just(Delivery.NORMAL), st.sampled_from(Delive
 
 class UnreliableLinkMachine(RuleBasedStateMachine):
     """Link faults, crashes, full disks, clock jumps and changes of budgets."""
-
-    checked_promises = None
 
     def __init__(self):
         super().__init__()
@@ -113,8 +112,6 @@ class UnreliableLinkMachine(RuleBasedStateMachine):
         self.simulation.record_event(events.RunSettled, stuck_store_ids)
         self.simulation.record_event(events.StateRead, self.simulation.back_up_coordinator())
         violations = find_violations(self.simulation.build_history())
-        if self.checked_promises is not None:
-            violations = [violation for violation in violations if violation.promise in self.checked_promises]
         assert not violations, "\n".join(map(str, violations[:5]))
 
 
@@ -300,7 +297,6 @@ def test_reservation_may_be_refused_for_the_account_of_the_earlier_period_that_i
 
 @pytest.mark.parametrize("seed", range(12))
 def test_increments_of_an_original_and_of_its_running_snapshots_all_count_after_restores(seed):
-    """Such a snapshot can charge its customers twice (docs/limits.md), so this checks only P1 and P2."""
     source, machine = random.Random(seed), CopiedStoreAndRestoredCoordinatorMachine()
     for _ in range(1 + seed % 3):
         store, backup = machine.get_store(source.choice([0, 3, -1])), machine.simulation.back_up_coordinator()
@@ -311,7 +307,19 @@ def test_increments_of_an_original_and_of_its_running_snapshots_all_count_after_
         machine.stores[-1].run_steps([Delivery.NORMAL] * source.randint(2, 12))
         if source.random() < 0.3:
             machine.restore_coordinator(0)
-    machine.checked_promises = {"P1", "P2"}
+    machine.teardown()
+
+
+def test_original_withholds_its_increment_once_its_resends_show_the_charges_of_a_snapshot():
+    """Its reservation is the first request of the epoch, and the ledger then shows no more than its own cost."""
+    machine = CopiedStoreAndRestoredCoordinatorMachine()
+    store, backup = machine.get_store(3), machine.simulation.back_up_coordinator()
+    snapshot = store.copy_state()
+    upload_increments(store, 3)
+    store.run_steps([Delivery.LOST_REQUEST] * 8, path=RESERVE_PATH)
+    machine.simulation.restore_coordinator(backup)
+    machine.start_copy(store.enrolment, snapshot, is_clone=True, is_snapshot=True)
+    upload_increments(machine.stores[-1], 3)
     machine.teardown()
 
 

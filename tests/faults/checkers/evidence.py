@@ -14,11 +14,11 @@ VALUE_COLUMNS = ["decision_count", "noised_count", "noised_sum"]
 
 def check_evidence_rows(history: History) -> Iterator[str]:
     """The estimator's rows sum to the totals, none is repeated, and each unmasked one is what its store sent."""
-    sent_rows = {
+    sent_rows = Counter(  # Two copies of a store can use one sequence number, and draw the same noise for an offer.
         (sealed.increment.store_id, sealed.increment.sequence, offer_id, *values)
         for sealed in history.increments.values()
         for offer_id, _, *values in sealed.increment.list_rows()
-    }
+    )
     restored_epochs = {event.epoch for event in history.get_events(events.BackupRestored)}
     for event in history.get_events(events.StateRead):
         state = decode_state(event.snapshot)
@@ -26,8 +26,8 @@ def check_evidence_rows(history: History) -> Iterator[str]:
             prefix = f"segment {name} at {state.version}"
             if name not in history.masked_segments:
                 for row, count in Counter(list_evidence_rows(state, name)).items():
-                    if count > 1 or row not in sent_rows:
-                        yield f"{prefix} has the row {row} {count} times, expected {int(row in sent_rows)}"
+                    if count > sent_rows[row]:
+                        yield f"{prefix} has the row {row} {count} times, expected {sent_rows[row]}"
             # The aggregator's checkpoint restores only the totals of the batches that it has deleted.
             may_lack_rows = name in history.masked_segments and state.version.epoch in restored_epochs
             yield from (f"{prefix}: {error}" for error in compare_rows_to_totals(state, name, may_lack_rows))

@@ -86,7 +86,7 @@ def check_budget_is_never_exceeded(history: History) -> Iterator[str]:
                     (each, cost) for each in known if (cost := each.increment.cost * count_charges(each.increment))
                 ]
                 if store.renew_every_days is None:
-                    errors = _find_total_excess(charged, own_limits)
+                    errors = _find_total_excess(copies, charged, own_limits)
                 else:
                     errors = _find_periodic_excess(charged, max(limits.values()), store.renew_every_days)
                 yield from (f"{store_id} charged {name} {error}" for error in itertools.islice(errors, 1))
@@ -103,12 +103,20 @@ def _list_cost_limits(history: History, copies: Copies, increments: list[SealedI
     return limits
 
 
-def _find_total_excess(charged: list[tuple[SealedIncrement, int]], limits: dict[bytes, int]) -> Iterator[str]:
-    total = 0
-    for sealed, cost in sorted(charged, key=lambda pair: pair[0].increment.sequence):
+def _find_total_excess(
+    copies: Copies, charged: list[tuple[SealedIncrement, int]], limits: dict[bytes, int]
+) -> Iterator[str]:
+    """See `_sum_later_grants` for the increments that do not count."""
+    total, ordered = 0, sorted(charged, key=lambda pair: pair[0].increment.sequence)
+    for index, (sealed, cost) in enumerate(ordered):
         total += cost
-        if total > limits.get(sealed.digest, math.inf):
-            yield f"{total} nanoepsilon up to {sealed}, above the limit of {limits[sealed.digest]}"
+        if total > (limit := limits.get(sealed.digest, math.inf)):
+            upload = sealed.uploads[0]
+            later_cost = sum(
+                cost for each, cost in ordered[:index] if copies.is_first_granted_after(each.digest, upload)
+            )
+            if total - later_cost > limit:
+                yield f"{total - later_cost} nanoepsilon up to {sealed}, above the limit of {limit}"
 
 
 def _find_periodic_excess(
@@ -172,25 +180,27 @@ def check_budget_is_charged_before_upload(history: History) -> Iterator[str]:
     copies = Copies(history)
     for store_id, increments in history.increments_by_store.items():
         for lineage in {sealed.uploads[0].header.lineage for sealed in increments}:
-            sent_cost = 0
-            for sealed in sorted(increments, key=lambda sealed: sealed.increment.sequence):
+            sent_cost, ordered = 0, sorted(increments, key=lambda sealed: sealed.increment.sequence)
+            for index, sealed in enumerate(ordered):
                 sent_cost += 0 if copies.is_hidden(sealed.digest, lineage) else sealed.increment.cost
                 upload = sealed.uploads[0]
                 charged_cost = upload.sent.charged_cost if upload.header.lineage == lineage else None
                 if charged_cost is not None and charged_cost < sent_cost:
-                    expected_cost = sent_cost - _sum_later_grants(copies, increments, sealed)
+                    expected_cost = sent_cost - _sum_later_grants(copies, ordered[:index], sealed)
                     if charged_cost < expected_cost:
                         yield f"{store_id} had charged {charged_cost} of {expected_cost} when it sent {sealed}"
 
 
 def _sum_later_grants(copies: Copies, increments: list[SealedIncrement], sealed: SealedIncrement) -> int:
-    """Return the cost of the lower sequence numbers that a restored coordinator gave to a copy after the upload."""
+    """Return the cost of the `increments` that a restored coordinator gave to a copy after the grant of `sealed`.
+
+    A store that holds a grant uploads without another request, so no ledger has shown it those.
+    """
     upload = sealed.uploads[0]
     return sum(
         each.increment.cost
         for each in increments
-        if each.increment.sequence < sealed.increment.sequence
-        and copies.is_first_granted_after(each.digest, upload.sent.time_s)
+        if copies.is_first_granted_after(each.digest, upload)
         and not copies.is_hidden(each.digest, upload.header.lineage)
     )
 
@@ -212,7 +222,9 @@ def check_upload_interval(history: History) -> Iterator[str]:
     for (store_id, _), store_grants in grants.items():
         first_grants = [grant for grant in store_grants if not grant.request.granted_epoch]
         ledgers = {grant.reply.ledger.granted_sequence: grant.reply.ledger for grant in first_grants}
-        for earlier, later in itertools.pairwise(sorted(ledgers)):
+        resent = {grant.reply.sequence for grant in store_grants} - {grant.reply.sequence for grant in first_grants}
+        # A repeated grant's ledger can show the resend of a copy, which is exempt from the interval.
+        for earlier, later in itertools.pairwise(sorted(ledgers.keys() - resent)):
             interval_s = ledgers[later].next_grant_s - ledgers[earlier].next_grant_s
             if interval_s < history.run.upload_interval_s - 1e-3:
                 yield f"grants {earlier} and {later} of {store_id} are {interval_s:.3f} s apart"

@@ -268,7 +268,7 @@ class Synchronizer:
         self._uploader.clear_deferred_cost()
         if sealed.state is IncrementState.SEALED and self._accountant.is_overdrawn:
             self._refuse_increment(sealed, "the charges exceed a customer's budget", now_s)
-        else:
+        elif not self._uploader.resends:  # Otherwise the ledger shows a copy's charges only after them.
             self._uploader.accept_grant(sealed, now_s)
             self._is_grant_unused = True
 
