@@ -15,7 +15,7 @@ import pytest
 import fedbandit
 from fedbandit.replication.configuration import find_etcd
 from fedbandit.server.overload import set_syn_filter
-from tests.admin.harness import run_chain, upload_evidence
+from tests.admin.harness import Chain, run_chain, upload_evidence
 from tests.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(
@@ -74,6 +74,12 @@ def test_help_lists_every_command(tmp_path):
 
 def test_three_replicas_merge_uploads_and_publish_estimates(tmp_path):
     assert int(run_restricted(tmp_path, "-m", "tests.test_restricted_host", tmp_path / "chain")) >= 2
+
+
+def test_forced_start_replays_the_log(tmp_path):
+    chain = Chain(tmp_path / "chain", 1)
+    arguments = ("force-start", chain.cluster.config_paths[0], "--changes", chain.directory / "changes.sqlite")
+    assert "starts from the state of" in run_restricted(tmp_path, "-m", "fedbandit", "replicas", *arguments)
 
 
 def test_refused_overload_filter_is_no_error(tmp_path):

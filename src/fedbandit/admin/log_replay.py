@@ -7,6 +7,7 @@ replays, which is what a lagging replica would hold.
 import contextlib
 import ctypes
 import faulthandler
+import mmap
 import multiprocessing
 import signal
 from collections.abc import Sequence
@@ -62,7 +63,8 @@ class _Failure:
 def _run_child(items: Sequence[Snapshot | Entry]) -> tuple[bytes | _Failure, int]:
     """Return the encoded state or the failure, and the number of items that were applied."""
     context = multiprocessing.get_context("fork")
-    applied_count = context.RawValue(ctypes.c_int64, 0)
+    # Unlike `context.RawValue`, an anonymous mapping needs no writable /dev/shm.
+    applied_count = ctypes.c_int64.from_buffer(mmap.mmap(-1, ctypes.sizeof(ctypes.c_int64)))
     receiver, sender = context.Pipe(duplex=False)
     process = context.Process(target=_replay_items, args=(items, applied_count, sender), daemon=True)
     with receiver:
