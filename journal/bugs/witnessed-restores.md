@@ -27,8 +27,20 @@ It now skips only up to a digest that it recognizes. With the merge disabled, 33
 The checkers no longer excuse such a loss.
 
 They do excuse one more case of the stated limit: a snapshot that has missed its original's grants, and then continues from its
-`charges.backup` alone. Open: in about a fifth of those histories, `check_budget_is_charged_before_release` also blames the original
-for the snapshot's grant under the same number, with or without this change, so the new scenario checks only P1 and P2.
+`charges.backup` alone.
+
+An independent tester (a model) traced the violations that all checkers found in 21 of 90 histories of the new scenario:
+
+| Cause | Change |
+|---|---|
+| The original reserved a new increment before its resends. Only their ledgers showed the snapshot's charges, and it then uploaded with 410 or 492 of its 380 milli-epsilon charged | A real double charge. A grant now counts only once no resend is left, so the check for an overdraft follows them |
+| The original uploaded under a grant of the lost epoch, before any reply of the new one | The stated limit. The checkers leave out what a later epoch than that grant's gave to a copy |
+| Two increments with one sequence number had an equal row, or a repeated grant's ledger showed a copy's resend | Errors of two checkers |
+
+All checkers then passed 240 histories.
+
+**An interrupted import** had recorded its tokens, so its repetition confirmed no store, and kept the files of a lost enrolment. `tokens.sqlite` now
+lists the tokens that no file has held. A store with only such tokens is confirmed before its first file is written. The same list names the stores that an interrupted rotation has not reached.
 
 **A lost masked resend was acknowledged** inside the range that the aggregator had merged from a store's lowest ranges. Only that range's ends now count as
 known. A counted increment inside it is refused too, and stays in the totals.

@@ -15,15 +15,15 @@ def split_change(change: changes.Change) -> Sequence[changes.Change]:
     """Return `change` alone if it is within the limit, or if no parts have its effect."""
     match change:
         case changes.UpsertStores():
-            return [changes.UpsertStores(part) for part in _split_items(change.stores)]
+            return [changes.UpsertStores(part) for part in split_items(change.stores)]
         case changes.SetBudgets() | changes.ConfirmNewStores():
-            return [replace(change, store_ids=part) for part in _split_items(change.store_ids)]
+            return [replace(change, store_ids=part) for part in split_items(change.store_ids)]
         case changes.RotateStoreTokens():
-            return [changes.RotateStoreTokens(dict(part)) for part in _split_items(tuple(change.token_hashes.items()))]
+            return [changes.RotateStoreTokens(dict(part)) for part in split_items(tuple(change.token_hashes.items()))]
         case _:
             return [change]
 
 
-def _split_items(items: tuple[T, ...]) -> list[tuple[T, ...]]:
+def split_items(items: tuple[T, ...]) -> list[tuple[T, ...]]:
     step = limits.MAX_STORES_PER_CHANGE
     return [items[start : start + step] for start in range(0, max(len(items), 1), step)]

@@ -8,9 +8,9 @@ import contextlib
 import functools
 import sqlite3
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -27,6 +27,8 @@ CHANGES_FILE_NAME = "changes.sqlite"
 FIRST_FORMAT_VERSION = 2
 MAX_RENEWED_COPY_BYTES = 1_000_000
 """A larger copy of the settings is not downloaded again after a change that is recorded here."""
+
+TokenPurpose = Literal["enrolment", "rotation"]
 
 
 class IssuedToken(NamedTuple):
@@ -74,13 +76,34 @@ class _RecordFile:
 
 
 class TokenRecords(_RecordFile):
+    format_version = 3
     table_definition = "tokens (store_id TEXT NOT NULL, token TEXT NOT NULL, privacy BLOB NOT NULL)"
+    migration_statements = ("CREATE TABLE unwritten_tokens (token TEXT PRIMARY KEY, purpose TEXT NOT NULL)",)
 
-    def add_tokens(self, tokens: Iterable[tuple[str, str]], privacy: PrivacyConfig) -> None:
-        """Record (store ID, token) pairs, with the budget that their store.toml states."""
+    def add_tokens(
+        self, tokens: Collection[tuple[str, str]], privacy: PrivacyConfig, purpose: TokenPurpose | None = None
+    ) -> None:
+        """Record (store ID, token) pairs, with the budget that their store.toml states.
+
+        With a `purpose`, the tokens are new, and `list_unwritten_tokens` returns them until `mark_as_written`.
+        """
         encoded_privacy = msgspec.json.encode(privacy)
         with self._open_transaction() as connection:
             connection.executemany("INSERT INTO tokens VALUES (?, ?, ?)", ((*pair, encoded_privacy) for pair in tokens))
+            if purpose is not None:
+                rows = ((token, purpose) for token in sorted(token for _, token in tokens))
+                connection.executemany("INSERT INTO unwritten_tokens VALUES (?, ?)", rows)
+
+    def list_unwritten_tokens(self, purpose: TokenPurpose) -> set[str]:
+        """Return the tokens for `purpose` that no store.toml has ever held, so that no store can have used them."""
+        with self._open_transaction() as connection:
+            rows = connection.execute("SELECT token FROM unwritten_tokens WHERE purpose = ?", [purpose])
+            return {token for (token,) in rows}
+
+    def mark_as_written(self, tokens: Iterable[str]) -> None:
+        """Call it before the files are written."""
+        with self._open_transaction() as connection:
+            connection.executemany("DELETE FROM unwritten_tokens WHERE token = ?", zip(sorted(tokens)))
 
     def find_tokens(self, store_ids: Iterable[str]) -> dict[bytes, IssuedToken]:
         """Return every token that was issued to `store_ids`, by its hash. Of several records, the last counts."""

@@ -6,14 +6,14 @@ the last writer has the newest ones. No change to the cluster waits for that loc
 """
 
 import functools
-from collections import defaultdict
-from collections.abc import Collection, Container, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedbandit.admin.change_parts import split_change
+from fedbandit.admin.change_parts import split_change, split_items
 from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.enrolment import (
     build_store_config,
@@ -75,6 +75,8 @@ class WriteReport:
     """The stores whose token the operator's records lack."""
     differing_budgets: dict[str, PrivacyConfig] = field(default_factory=dict)
     """By store ID, for the files whose budget is not the coordinator's."""
+    unconfirmed_count: int = 0
+    """The stores that may have lost their grants in a restore."""
 
 
 def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) -> StoreImport:
@@ -87,10 +89,33 @@ def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) ->
     }
     absent_ids = [store_id for store_id in old_segments if store_id not in segments]
     check_respelled_ids("store_id", added, absent_ids)
-    check_store_count(len(old_segments) + len(added))  # The cluster sees a large import only part by part.
-    if (segment_count := len(set({**old_segments, **segments}.values()))) > MAX_SEGMENT_COUNT:
-        raise InputError(f"the change would make {segment_count} segments, and the limit is {MAX_SEGMENT_COUNT}")
-    return StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
+    plan = StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
+    if added:
+        check_store_count(len(old_segments) + len(added))  # The cluster sees a large import only part by part.
+    _check_segment_counts(plan, Counter(old_segments.values()))
+    return plan
+
+
+def _list_moves(plan: StoreImport) -> list[tuple[str, str, str]]:
+    """Return (old segment, new segment, store ID), in an order that empties one segment after the other."""
+    return sorted((old, new, store_id) for store_id, (old, new) in plan.moved.items())
+
+
+def _check_segment_counts(plan: StoreImport, store_counts: Counter[str]) -> None:
+    """The limit applies after each part. `store_counts` is by segment, and becomes that after the import."""
+    steps = [*((old, new) for old, new, _ in _list_moves(plan)), *(("", new) for new in plan.added.values())]
+    segment_counts = []
+    for part in split_items(tuple(steps)):
+        store_counts.subtract(old for old, _ in part)
+        store_counts.update(new for _, new in part)
+        segment_counts.append(len(+store_counts))
+    if segment_counts[-1] > MAX_SEGMENT_COUNT:
+        raise InputError(f"the change would make {segment_counts[-1]} segments, and the limit is {MAX_SEGMENT_COUNT}")
+    if max(segment_counts) > MAX_SEGMENT_COUNT:
+        raise InputError(
+            f"the import is applied in parts, between which {max(segment_counts)} old and new segments would have "
+            f"stores, and the limit is {MAX_SEGMENT_COUNT}; first move these stores to one segment"
+        )
 
 
 def prepare_import(
@@ -99,32 +124,37 @@ def prepare_import(
     """Record the new stores' tokens and return the change, or None if nothing is to be applied."""
     privacy = session.client.config.privacy
     tokens = {store_id: generate_token() for store_id in plan.added}
-    enrolments = [
+    enrolments = [Enrolment(store_id, segment, None, None) for _, segment, store_id in _list_moves(plan)]
+    enrolments += [
         Enrolment(store_id, plan.added[store_id], hash_token(token), budget.period_limit, budget.renewal_ms)
         for store_id, token in tokens.items()
     ]
-    enrolments += [Enrolment(store_id, segment, None, None) for store_id, (_, segment) in plan.moved.items()]
     change = UpsertStores(tuple(enrolments))
     if is_dry_run:
         for part in split_change(change):
             session.client.submit_change(part, is_dry_run=True)
     elif enrolments:
-        session.tokens.add_tokens(tokens.items(), privacy)
+        session.tokens.add_tokens(tokens.items(), privacy, "enrolment")
         return change
     return None
 
 
-def list_unissued_ids(session: AdminSession, store_ids: Collection[str]) -> set[str]:
-    """Return the stores for which this operator has never recorded a token."""
-    return set(store_ids) - session.tokens.list_tokens(store_ids).keys()
+def _confirm_new_stores(session: AdminSession, stores: Sequence[StoreRecord]) -> int:
+    """After a restore, let the stores share that this operator has enrolled, and that have never had a file.
 
-
-def confirm_new_stores(session: AdminSession, stores: Sequence[StoreRecord], new_ids: Container[str]) -> int:
-    """After a restore, let the stores in `new_ids` share. Return how many of the others stay unconfirmed."""
-    unconfirmed_ids = [store.store_id for store in stores if store.is_unconfirmed]
-    if confirmed_ids := tuple(store_id for store_id in unconfirmed_ids if store_id in new_ids):
-        session.apply_change(ConfirmNewStores(confirmed_ids))
-    return len(unconfirmed_ids) - len(confirmed_ids)
+    Return how many of the others stay unconfirmed.
+    """
+    unconfirmed = [store for store in stores if store.is_unconfirmed]
+    hashes, unwritten = _get_token_hashes(unconfirmed), session.tokens.list_unwritten_tokens("enrolment")
+    new_ids = tuple(
+        store_id
+        for store_id, issued in session.tokens.list_tokens(hashes).items()
+        if all(each.token in unwritten for each in issued)
+        and any(hash_token(each.token) == hashes[store_id] for each in issued)
+    )
+    if new_ids:
+        session.apply_change(ConfirmNewStores(new_ids))
+    return len(unconfirmed) - len(new_ids)
 
 
 def rotate_token(session: AdminSession, store_id: str) -> Path:
@@ -162,12 +192,13 @@ def rotate_all_tokens(session: AdminSession) -> int:
 
 
 def _list_unrotated_ids(session: AdminSession, stores: Sequence[StoreRecord]) -> list[str]:
-    """Return the stores that a rotation in parts has not reached: the cluster has an earlier one of their tokens."""
+    """Return the stores that a rotation in parts has not reached: neither the cluster nor a file has their token."""
     hashes = _get_token_hashes([store for store in stores if not store.has_previous_token])
+    unwritten = session.tokens.list_unwritten_tokens("rotation")
     return [
         store_id
         for store_id, issued in session.tokens.list_tokens(hashes).items()
-        if any(hash_token(each.token) == hashes[store_id] for each in issued[:-1])
+        if issued[-1].token in unwritten and hash_token(issued[-1].token) != hashes[store_id]
     ]
 
 
@@ -180,7 +211,7 @@ def _issue_tokens(session: AdminSession, store_ids: Sequence[str]) -> dict[str, 
     for store_id, token in tokens.items():
         tokens_by_privacy[issued_privacy.get(store_id, session.client.config.privacy)].append((store_id, token))
     for privacy, pairs in tokens_by_privacy.items():
-        session.tokens.add_tokens(pairs, privacy)
+        session.tokens.add_tokens(pairs, privacy, "rotation")
     return {store_id: hash_token(token) for store_id, token in tokens.items()}
 
 
@@ -196,7 +227,20 @@ def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], agg
     write_configs(session, stores, ConfigEdits(resets_privacy_mode=True))
 
 
-def has_config_file(session: AdminSession, store_id: str) -> bool:
+def list_ids_without_file(session: AdminSession, store_ids: Collection[str]) -> set[str]:
+    """Return the stores whose store.toml is missing or lacks their newest token, as after a restore has lost them."""
+    tokens_by_store = session.tokens.list_tokens(store_ids)
+
+    def has_current_file(store_id: str) -> bool:
+        if not _has_config_file(session, store_id):
+            return False
+        issued, path = tokens_by_store.get(store_id, []), get_store_config_path(session.stores_directory, store_id)
+        return len(issued) < 2 or issued[-1].token.encode() in path.read_bytes()
+
+    return {store_id for store_id in store_ids if not has_current_file(store_id)}
+
+
+def _has_config_file(session: AdminSession, store_id: str) -> bool:
     """An empty file is what an interrupted write leaves."""
     path = get_store_config_path(session.stores_directory, store_id)
     return path.exists() and path.stat().st_size > 0
@@ -208,11 +252,14 @@ def write_configs(session: AdminSession, stores: Sequence[StoreRecord], edits: C
     A revoked store's file also gets `edits`, because a later token keeps the settings of the file.
     """
     previous_limits = {store.store_id: get_coordinator_budget(store) for store in stores}
+    unconfirmed_count = _confirm_new_stores(session, stores)
     session.stores_directory.mkdir(exist_ok=True)
     with lock_directory(session.stores_directory):
         current = session.client.get_stores(store_id=stores[0].store_id if len(stores) == 1 else None)
         selected = [store for store in current if store.store_id in previous_limits]
-        return _write_configs(session, selected, previous_limits, edits)
+        report = _write_configs(session, selected, previous_limits, edits)
+    report.unconfirmed_count = unconfirmed_count
+    return report
 
 
 def _write_configs(
@@ -252,7 +299,7 @@ def _write_configs(
         )
         if recorded != issued.privacy:
             tokens_by_privacy[recorded] += [(store_id, each.token) for each in tokens]
-        if is_revoked and not has_config_file(session, store_id):
+        if is_revoked and not _has_config_file(session, store_id):
             continue
         if edits.resets_privacy_mode:
             written = replace(written, aggregator_key=recorded.aggregator_key)
@@ -261,6 +308,7 @@ def _write_configs(
         report.file_count += 1
         if not is_revoked and not has_same_budget(written, limit):
             report.differing_budgets[store_id] = written
+    session.tokens.mark_as_written(config.token for config in (*plain_configs, *edited_configs))
     write_store_files(session.stores_directory, plain_configs)
     write_store_files(session.stores_directory, edited_configs, is_durable=True)
     for privacy, pairs in tokens_by_privacy.items():  # Earlier, a crash would make the old values look edited.

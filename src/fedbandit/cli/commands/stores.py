@@ -25,6 +25,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     SetExcluded,
     SetStoreToken,
 )
+from fedbandit.protocol import limits
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.store_config import ReplicaUrl
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores, unify_segments
@@ -56,17 +57,18 @@ def import_stores(
     """
     segments = read_stores(csv_path, CsvOptions(encoding))
     plan, populated = stores.StoreImport({}, {}, 0, []), set[str]()
-    budget, new_ids = convert_to_budget(session.client.config.privacy), set[str]()
+    budget = convert_to_budget(session.client.config.privacy)
 
     def plan_change(status: schema.ChainStatus) -> Change | None:
         nonlocal plan, populated, budget
         budget = status.default_budget or budget
         enrolled = session.client.get_stores()
         unified = unify_segments(csv_path, segments, {record.segment for record in enrolled})
-        plan = stores.plan_import(unified, enrolled)
+        remaining = stores.plan_import(unified, enrolled)
+        if len(plan.added) + len(plan.moved) <= limits.MAX_STORES_PER_CHANGE:  # Otherwise parts of it can be applied.
+            plan = remaining
         populated = {*unified.values(), *(record.segment for record in enrolled if record.store_id not in unified)}
-        new_ids.update(stores.list_unissued_ids(session, plan.added))
-        return stores.prepare_import(session, plan, budget, is_dry_run=is_dry_run)
+        return stores.prepare_import(session, remaining, budget, is_dry_run=is_dry_run)
 
     session.run_transaction(plan_change)
     _print_changes(plan)
@@ -81,14 +83,10 @@ def import_stores(
             click.echo(
                 f"Warning: offer {offer.offer_id!r} is limited to segments without stores: {empty_names}", err=True
             )
-    if not is_dry_run:
-        store_ids = {each for each in segments if each in plan.added or not stores.has_config_file(session, each)}
-        if store_ids:
-            records = [record for record in session.client.get_stores() if record.store_id in store_ids]
-            unconfirmed_count = stores.confirm_new_stores(session, records, new_ids)
-            _write_configs(session, records)
-            if unconfirmed_count:
-                click.echo(describe_unconfirmed_stores(unconfirmed_count), err=True)
+    if not is_dry_run and (store_ids := plan.added.keys() | stores.list_ids_without_file(session, segments)):
+        records = [record for record in session.client.get_stores() if record.store_id in store_ids]
+        if unconfirmed_count := _write_configs(session, records).unconfirmed_count:
+            click.echo(describe_unconfirmed_stores(unconfirmed_count), err=True)
     write_json(json_path, plan)
 
 
@@ -277,13 +275,14 @@ def _print_changes(plan: stores.StoreImport) -> None:
 
 def _write_configs(
     session: AdminSession, records: Sequence[schema.StoreRecord], edits: stores.ConfigEdits = stores.NO_EDITS
-) -> None:
+) -> stores.WriteReport:
     report = stores.write_configs(session, records, edits)
     _print_write_report(session, report)
     if report.unknown_ids:
         raise InputError(
             f"{_describe_unknown_tokens(session, report)}, or issue new ones with `fedbandit stores rotate-token`"
         )
+    return report
 
 
 def _print_write_report(session: AdminSession, report: stores.WriteReport) -> None:
