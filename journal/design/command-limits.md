@@ -34,13 +34,15 @@ without asking whether it had taken effect. The state now records each replica's
 
 A part of 25,000 stores covers all 1,024 conflict stripes, so the receipt of one part is an exact base for the next. The price is that an import of more
 stores is no longer all or none. It checks the limits on stores and segments first, and repeating it completes it. An interrupted
-rotation is recognized from `tokens.sqlite`, whose newest token the cluster then lacks. An import that renames more than 128 segments
-across parts can exceed 256 on the way, and is then refused at that part.
+rotation is recognized from `tokens.sqlite`, whose newest token the cluster then lacks. Moves are sorted by their old segment, so that
+renaming all 256 segments fits the limit after each part. An import that does not is refused before its first part.
 
 **One-record changes.** The mirror decoded and rewrote its whole file, the estimator's inputs were recounted, and the command line fetched a
 status and the whole settings. `StoreChangeCursor` now names the changed stores; code that raises `settings_revision` without naming any
 causes a full pass, so forgetting it is slow but right. `settings.backup` grows by checksummed updates, and is rewritten every ten minutes.
 Comparing accounts by identity needs no hook, but every upload and heartbeat changes them, so it was not built.
+In a restored chain, each update still held all of `write_epochs`. After one rotation and one `set-budget` at 250,000 stores, a pause or a revocation
+appended 31 MB on each replica and stopped it for 0.4 s. With only the changed entries, it appends 10 kB and stops it for 0.03 s.
 
 **Still linear in the stores**, at 250,000: `finish-rotation --force` straight after a rotation 0.9 s, a step back of the time 0.5 s,
 loading a snapshot 0.8 s, and the first and each tenth minute's refresh of the estimator's inputs. A late copy that alone has a change of every store

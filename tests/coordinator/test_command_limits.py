@@ -1,5 +1,6 @@
 """Every documented limit works, what exceeds one is refused before it is logged, and small changes stay small."""
 
+import functools
 from typing import get_args
 
 import msgspec
@@ -93,13 +94,15 @@ def test_largest_accepted_catalogue_fits_a_reply():
     assert limits.MAX_CATALOGUE_BYTES < len(catalogue.encoded) < limits.MAX_REPLY_BYTES * 7 / 8
 
 
-def test_resends_cannot_make_an_account_grow_without_a_bound():
+@pytest.mark.parametrize(("format_version", "expected_count"), [(4, MAX_GAP_COUNT + 128), (5, MAX_GAP_COUNT)])
+def test_resends_cannot_make_an_account_grow_without_a_bound_except_in_an_older_log(format_version, expected_count):
     coordinator = InMemoryCoordinator(budget=10**6)
     coordinator.restore_backup(coordinator.create_backup())
+    coordinator.machine.apply_batch = functools.partial(coordinator.machine.apply_batch, format_version=format_version)
     coordinator.advance_time(365 * 86_400)
     for start in range(2, 2 * MAX_GAP_COUNT + 200, 64):
         coordinator.resend(*(seal_increment("a", sequence) for sequence in range(start, start + 64, 2)))
-    assert len(coordinator.state.accounts["a"].gaps) == MAX_GAP_COUNT
+    assert len(coordinator.state.accounts["a"].gaps) == expected_count
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -152,6 +155,18 @@ def test_report_of_a_copy_logs_only_the_stores_to_which_it_adds_something():
     assert [[each.store_id for each in part.accounts] for part in (ledgers, report.settings)] == [["a"], ["b"]]
     assert [each.settings.accounts for each in report_copy(coordinator, settings, "replica-2")] == [[]]
     assert not needs_report(coordinator.state, "replica-1", settings)
+
+
+def test_report_keeps_a_past_segment_that_only_the_copy_has():
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    coordinator.exchange(seal_increment("a", 1))
+    for segment in ("port", "city"):
+        coordinator.apply_change(changes.UpsertStores((changes.Enrolment("a", segment, None, None),)))
+    settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    report_copy(coordinator, settings)
+    assert coordinator.state.accounts["a"].past_segments == ("port",)
 
 
 def test_report_has_no_effect_after_a_concurrent_one():

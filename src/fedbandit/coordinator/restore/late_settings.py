@@ -6,7 +6,7 @@ leaves an offer listed and active does not write either fact, so it undoes no re
 """
 
 import operator
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import TypeVar, assert_never
 
 from msgspec.structs import replace
@@ -30,6 +30,8 @@ _STORE_FIELDS = {
 }
 """The fields of each group. Each field of an offer is a group too. The names are stored in `Recovery.write_epochs`."""
 _GET_STORE_VALUES = {group: operator.attrgetter(*names) for group, names in _STORE_FIELDS.items()}
+_STORE_GROUPS = {*_STORE_FIELDS, "token", "rotation", "confirmation"}
+"""The groups whose keys are store IDs."""
 
 _Copies = tuple[Settings, Settings]
 
@@ -50,6 +52,23 @@ def record_writes(
         valid_keys = {token_hash.hex() for pair in pairs for token_hash in pair if token_hash}
         epochs = write_epochs["rotated_token"]
         write_epochs["rotated_token"] = {key: epochs[key] for key in epochs if key in valid_keys}
+
+
+def select_writes(write_epochs: dict[str, dict[str, int]], accounts: Sequence[Account]) -> dict[str, dict[str, int]]:
+    """Return `write_epochs` without the entries of other stores than `accounts`."""
+
+    def select_entries(group: str, epochs: dict[str, int]) -> dict[str, int]:
+        if group == "rotated_token":
+            keys = [
+                each.hex() for account in accounts for each in (account.previous_token_hash, account.token_hash) if each
+            ]
+        elif group in _STORE_GROUPS:
+            keys = [account.store_id for account in accounts]
+        else:
+            return epochs
+        return {key: epochs[key] for key in keys if key in epochs}
+
+    return {name: select_entries(name.partition("/")[0], epochs) for name, epochs in write_epochs.items()}
 
 
 def is_confirmed_as_new(state: CoordinatorState, store_id: str) -> bool:

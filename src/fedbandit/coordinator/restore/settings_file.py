@@ -37,6 +37,8 @@ class _Frame(msgspec.Struct, frozen=True, array_like=True):
     """The other fields of `Settings` that have changed. Only an update's last frame has them."""
     periods: list[Period | int] = []
     """With `fields`, those of `Settings.results`. One that an earlier update has is only its `start_ms`."""
+    write_epochs: dict[str, dict[str, int]] = {}
+    """With `fields`, the entries of `Settings.write_epochs` that have changed. No update deletes one."""
 
 
 def encode_settings(settings: Settings, cluster_id: str) -> bytes:
@@ -75,11 +77,21 @@ def _encode_frames(settings: Settings, previous: Settings | None, cluster_id: st
     }
     known = {} if previous is None else {each.start_ms: each for each in previous.results.periods}
     periods = [each.start_ms if known.get(each.start_ms) == each else each for each in settings.results.periods]
-    yield encode_frame(_Frame(cluster_id, [], {}, fields, periods))
+    yield encode_frame(_Frame(cluster_id, [], {}, fields, periods, _select_new_writes(settings, previous)))
+
+
+def _select_new_writes(settings: Settings, previous: Settings | None) -> dict[str, dict[str, int]]:
+    if previous is None:
+        return settings.write_epochs
+    return {
+        group: epochs if known is None else {key: epoch for key, epoch in epochs.items() if known.get(key) != epoch}
+        for group, epochs in settings.write_epochs.items()
+        if (known := previous.write_epochs.get(group)) != epochs
+    }
 
 
 def _list_small_fields(settings: Settings) -> dict[str, object]:
-    return asdict(replace(settings.omit_stores(), results=replace(settings.results, periods=())))
+    return asdict(replace(settings.omit_stores(), write_epochs={}, results=replace(settings.results, periods=())))
 
 
 def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
@@ -106,6 +118,9 @@ def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
     accounts = {account.store_id: account for frame in frames for account in frame.accounts}
     contacts = {store_id: contact for frame in frames for store_id, contact in frame.contacts.items()}
     settings = decode_message(encode_message(fields), Settings)
+    for frame in frames:
+        for group, epochs in frame.write_epochs.items():
+            settings.write_epochs.setdefault(group, {}).update(epochs)
     known = {each.start_ms: each for frame in frames for each in frame.periods if isinstance(each, Period)}
     periods = tuple(each if isinstance(each, Period) else known[each] for each in frames[-1].periods)
     settings = replace(settings, results=replace(settings.results, periods=periods))

@@ -10,16 +10,20 @@ import contextlib
 import logging
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
 from fedbandit.coordinator.operator_changes.changes import ChangePosition
 from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.late_settings import select_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_file import decode_settings, encode_settings, encode_update
 from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
 from fedbandit.coordinator.state.commands import ReportMirroredChange
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.coordinator.state.store_changes import StoreChangeCursor
 from fedbandit.protocol.errors import FedbanditError, StorageError
@@ -53,6 +57,14 @@ def read_settings_file(config: ReplicaConfig) -> Settings | None:
     """Return None if there is none. Raises `FedbanditError` or `OSError`."""
     path = Path(config.settings_path)
     return decode_settings(path.read_bytes(), config.replication.cluster_id, str(path)) if path.exists() else None
+
+
+def capture_update(state: CoordinatorState, store_ids: Sequence[str]) -> Settings:
+    """Return the argument of `encode_update`, at a cost that does not grow with the other stores."""
+    if (recovery := state.recovery) is not None:
+        accounts = [state.accounts[store_id] for store_id in store_ids if store_id in state.accounts]
+        state = replace(state, recovery=replace(recovery, write_epochs=select_writes(recovery.write_epochs, accounts)))
+    return capture_settings(state, store_ids)
 
 
 class _FileStamp(NamedTuple):
@@ -203,7 +215,7 @@ class SettingsMirror:
         state = self._machine.state
         position, store_ids = state.change_position, self._cursor.read_store_ids(state)
         if last and store_ids is not None and last.stamp.size < last.max_size and time.monotonic() < last.expiry_s:
-            settings = capture_settings(state, store_ids)
+            settings = capture_update(state, store_ids)
             if stamp := await self._call_on_disk(_append_settings, settings, last):
                 self._last_write = last._replace(settings=settings.omit_stores(), stamp=stamp)
         else:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings, merge_store
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.results.records import Results
+from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 
@@ -41,7 +42,7 @@ def plan_report(
         for source in settings.accounts[start : start + STORES_PER_PART]:
             store_id = source.store_id
             account = state.accounts.get(store_id)
-            if account is None or (has_new_changes and get_store_settings(account) != get_store_settings(source)):
+            if account is None or (has_new_changes and _needs_settings(state, account, source)):
                 differing.append(source)
             elif account.index != source.index and not has_other_index:  # The first one limits `Recovery.store_count`.
                 differing.append(source)
@@ -55,3 +56,9 @@ def plan_report(
     contacts = settings.select_contacts(differing)
     selected = replace(settings, accounts=differing, contacted_store_ids=list(contacts), contacts=contacts)
     yield replace(report, settings=selected, store_ids=differing_ids)
+
+
+def _needs_settings(state: CoordinatorState, account: Account, source: Account) -> bool:
+    """`ReportLedgers` ignores a past segment that only `ReportSettings` adds to the chain."""
+    has_unknown_segment = any(name not in state.segments for name in source.past_segments)
+    return has_unknown_segment or get_store_settings(account) != get_store_settings(source)
