@@ -32,6 +32,12 @@ excess of CPU time delays the launch by much more than its size.
 | 1,500, first change, and refreshes only from 48 checkouts | 1 | 1 | 2 | 4 | 156 | 12.1, as `local-only` |
 | 700, first change | 1 | 10 | 34 | 142 | 292 | 7.6 |
 | 700, first three changes | 38 | 77 | 121 | 229 | 340 | 6.5, against 4.0 for `centralized` and 9.5 alone |
+| 1,500, all three, refreshes from 48 checkouts, runs of 15 decisions on half of the stores, and no polling before evidence | 0 | 0 | 0 | 2 | 7 | 12.3, as `local-only` |
+
+**At full density the launch is still late.** In the last run 453 stores had sealed after 30 s, but an upload took 31 s. A tenth of the
+stores had not opened when the campaign began, and the stores got only 1.6 to 2.1 ms of CPU time per second. Other jobs shared the
+cores and the disk, and the three replicas weigh eight times more on 4 cores than on 32. That run's delay was not traced. The next step
+is the same measurement with 12,000 stores on an idle machine, with a cheaper refresh.
 
 ## The first runs, simulated
 
