@@ -98,8 +98,7 @@ def test_offer_stays_while_late_evidence_counts_and_its_result_outlasts_it():
     chain.apply_change(UpsertOffers((Offer("jam"),), retires_others=True))
     expected = chain.get_recorded(campaign=1)
     for day_count, is_archived in ((1, False), (88, False), (3, True)):
-        chain.advance_time(day_count * DAY_S)
-        chain.run_estimator()
+        chain.wait_days(day_count)
         assert chain.state.offer_numbers.keys() == {"jam", *(() if is_archived else RATES)}
     assert chain.get_recorded(campaign=1) == expected and not chain.state.past_segment_limits
 

@@ -96,6 +96,12 @@ class Chain(InMemoryCoordinator):
         self.advance_time(get_day_start_s(day + 1) - self.time_s)
         self.run_estimator()
 
+    def wait_days(self, day_count):
+        """In steps that are too short to count as an outage."""
+        for step_day_count in [10] * (day_count // 10) + [day_count % 10]:
+            self.advance_time(step_day_count * DAY_S)
+            self.run_estimator()
+
     def run_estimator(self):
         """Each run is a new leader's."""
         while True:
@@ -156,6 +162,47 @@ def test_offer_that_was_mostly_paused_has_no_rank_and_counts_only_while_served()
     assert estimates["tea"].rate == pytest.approx(0.3, rel=0.1)
     assert chain.get_gains()[0].gain == pytest.approx((0.3 + 2 * 0.2) / (0.2 + 2 * 0.15) - 1, abs=0.05)
     assert chain.get_estimates(end_s=get_day_start_s(1))["tea"].rank == 1
+
+
+@pytest.mark.parametrize("offset_hour_count", [-1, 8])
+@pytest.mark.parametrize("is_daily", [False, True])
+def test_dates_outside_utc_rank_only_the_offers_that_were_served_in_them(offset_hour_count, is_daily):
+    start_s, end_s = (get_day_start_s(day) + 3_600 * offset_hour_count for day in (1, 2))
+    chain = Chain(3, [Offer("tea", end_s=start_s), Offer("cocoa", start_s=start_s, end_s=end_s)])
+    chain.apply_change(changes.UpsertOffers((Offer("coffee", start_s=end_s),)))
+    for day, offer_id in enumerate(("tea", "cocoa", "coffee")):
+        chain.add_rows(day, {offer_id: RATES[offer_id]}, hour=4 if day == 0 else 12)
+        chain.advance_time(DAY_S)
+        chain.run_estimator()
+    assert list(chain.get_estimates(start_s=start_s, end_s=end_s, daily=is_daily)) == ["cocoa"]
+    assert chain.get_estimates(start_s=start_s, end_s=end_s)["cocoa"].rank == 1
+
+
+@pytest.mark.parametrize("segment", ["", "city"])
+@pytest.mark.parametrize("query", [{"campaign": 1}, {}])
+def test_value_per_checkout_is_the_mean_of_the_days_although_the_value_changed(segment, query):
+    chain = Chain()
+    chain.run_day()
+    chain.apply_change(changes.UpdateOffers(("tea",), value=10.0))
+    chain.run_day(RATES | {"tea": 0.01})
+    days = [
+        chain.get_estimates(segment, start_s=get_day_start_s(day), end_s=get_day_start_s(day + 1)) for day in (0, 1)
+    ]
+    estimates = chain.get_estimates(segment, **query)
+    assert estimates["tea"].expected_value == pytest.approx(np.mean([each["tea"].expected_value for each in days]))
+    assert estimates["tea"].expected_value == pytest.approx(estimates["tea"].value * estimates["tea"].rate)
+    assert estimates["tea"].value < 5 and estimates["coffee"].value == 1
+
+
+def test_campaign_that_is_extended_while_nothing_is_served_keeps_its_number():
+    chain = Chain(3, [Offer(offer_id, end_s=get_day_start_s(1)) for offer_id in RATES])
+    chain.run_day()
+    chain.advance_time(DAY_S)
+    chain.apply_change(changes.SetCampaign(get_day_start_s(0), get_day_start_s(9), True))
+    chain.advance_time(2 * DAY_S)
+    chain.apply_change(changes.UpsertOffers((Offer("jam"),)))
+    chain.run_day({"jam": 0.1})
+    assert [(each.campaign, each.end_s) for each in chain.get_gains()] == [(1, get_day_start_s(5))]
 
 
 def move_stores(segment):
@@ -277,7 +324,7 @@ def test_late_uploads_change_their_own_day_although_the_offers_are_retired():
     chain.apply_change(changes.RetireOffers(tuple(RATES)))
     chain.run_estimator()
     first_day = chain.get_recorded(end_s=get_day_start_s(1))
-    chain.advance_time(30 * DAY_S)
+    chain.wait_days(30)
     chain.add_rows(1, {"tea": 0.05, "coffee": 0.2, "cocoa": 0.1})
     chain.run_estimator()
     second_day = chain.get_estimates(start_s=get_day_start_s(1))
@@ -285,8 +332,7 @@ def test_late_uploads_change_their_own_day_although_the_offers_are_retired():
     assert chain.get_recorded(end_s=get_day_start_s(1)) == first_day
     assert not chain.get_gains()[0].is_final
 
-    chain.advance_time(31 * DAY_S)
-    chain.run_estimator()
+    chain.wait_days(31)
     expected = chain.get_recorded(campaign=1)
     chain.add_rows(1, RATES, hour=6)
     chain.run_estimator()
@@ -348,6 +394,22 @@ def test_copy_of_the_settings_restores_the_results_that_a_backup_lacks(delay_s):
     chain.run_day({"coffee": 0.2, "cocoa": 0.1})
     spans = [(each.campaign, each.start_s, each.end_s) for each in chain.get_gains(daily=True)]
     assert spans == [(1, get_day_start_s(day), get_day_start_s(day + 1)) for day in range(3)]
+
+
+def test_backups_rows_that_were_evicted_since_replace_no_later_day():
+    chain = Chain(9)
+    for _ in range(3):
+        chain.run_day()
+    backup = chain.create_backup()
+    chain.evict_rows(3 * STORE_COUNT)
+    chain.run_day({"tea": 0.05, "coffee": 0.2, "cocoa": 0.4})
+    dates = {"start_s": get_day_start_s(3), "end_s": get_day_start_s(4)}
+    expected, copy = chain.get_recorded(**dates), capture_settings(chain.state)
+    chain.restore_backup(backup)
+    report_copy(chain, copy)
+    chain.advance_time(3_600)
+    chain.run_estimator()
+    assert chain.get_recorded(**dates) == expected
 
 
 def test_summaries_of_release_0_3_become_a_period():

@@ -158,5 +158,7 @@ def _start_epoch(
             write_settings_file(config, capture_settings(state))
     except OSError as error:
         warnings.append(f"cannot write {config.settings_path}: {error.strerror}")
-    settings_time_ms = max([state.time_ms, *(each.time_ms for each in sources.settings)])
+    correction_number = state.logged_time.correction_number  # An earlier copy can have the time of a wrong clock.
+    times_ms = (each.time_ms for each in sources.settings if each.time_correction_number == correction_number)
+    settings_time_ms = max([state.time_ms, *times_ms])
     return Recovery(state, report, settings_time_ms / 1000, warnings)

@@ -70,6 +70,8 @@ def rank_offers(
     records = decode_body(session.client.export_records(schema.ESTIMATES_PATH, **query), list[schema.OfferEstimate])
     titles = ("segment", "rank", "offer_id", "value", "rate", "interval", "per checkout", "evidence age", "served")
     print_table(titles, ([*_format_estimate(each), _format_span(each, time_zone)] for each in records))
+    if not records and query.keys() != {"segment"}:
+        click.echo("No rates are recorded for this selection: no offer was served, or they have expired.", err=True)
     if stale_ids := sorted({each.offer_id for each in records if each.ignores_exclusions}):
         click.echo(
             f"Warning: the rates of {len(stale_ids):,} offers, such as {stale_ids[0]!r}, do not reflect a later "

@@ -47,7 +47,7 @@ async def iterate_estimates(state: CoordinatorState, query: ResultsQuery) -> Asy
     groups = _group_periods(ranking.select_periods(source.results, query), True) if query.daily else [[]]
     for periods in groups:
         if periods:
-            rankings = await asyncio.to_thread(ranking.rank_periods, source, periods, query.segment)
+            rankings = await asyncio.to_thread(ranking.rank_periods, source, periods, query)
         else:
             rankings = await asyncio.to_thread(ranking.build_rankings, source, query)
         scopes = [index for index, name in enumerate(rankings.table.store_counts) if _is_listed(name, query)]
@@ -73,7 +73,7 @@ def list_estimates(
 ) -> list[OfferEstimate]:
     """Return the ranked offers with evidence, best first, and then the others."""
     table, name = rankings.table, list(rankings.table.store_counts)[scope]
-    cells, offers = table.cells[:, scope], table.offers
+    cells, offers, offer_values = table.cells[:, scope], table.offers, table.get_values()[scope]
     ranks = {index: rank for rank, index in enumerate(rankings.sort_offers(scope).tolist(), 1)}
     listed = np.flatnonzero((cells[tables.SERVED_SHARE] > 0) | (name == CHAIN)).tolist()
     indexes = [*ranks, *(index for index in listed if index not in ranks)][:max_count]
@@ -97,7 +97,7 @@ def list_estimates(
                 offer_id=offer_id,
                 name=table.offer_names[index],
                 state=offer_states.get(offer_id, "retired"),
-                value=float(f"{offer['value']:.13g}"),  # A mean of equal values has rounding errors.
+                value=float(f"{offer_values[index]:.13g}"),  # A mean of equal values has rounding errors.
                 increment_count=counts[0],
                 decision_count=counts[1],
                 start_s=max(float(offer["first_served_s"]), first_s) if is_recorded else None,

@@ -69,7 +69,7 @@ class Rankings:
     def compute_values(self, scope: int) -> FloatArray:
         """Return each offer's value per checkout of all the scope's stores, also of those that do not serve it."""
         cells = self.table.cells[:, scope]
-        return np.asarray(self.table.offers["value"] * cells[RATE] * cells[SERVED_SHARE])
+        return np.asarray(self.table.get_values()[scope] * cells[RATE] * cells[SERVED_SHARE])
 
     def sort_offers(self, scope: int) -> IntArray:
         """Return the indexes of the ranked offers that have evidence, best first."""
@@ -112,7 +112,7 @@ def estimate_gain(gains: FloatArray) -> Gain | None:
 
 def select_periods(results: Results, query: ResultsQuery) -> list[Period]:
     """Return the estimated periods of `query.campaign` that overlap the query's dates."""
-    start_s, end_s = query.start_s or 0.0, np.inf if query.end_s is None else query.end_s
+    start_s, end_s = _get_span_s(query)
     if end_s <= start_s:
         raise InputError(f"end_s {end_s} is not after start_s {start_s}")
     periods = [each for each in results.periods if query.campaign in (None, each.campaign_number)]
@@ -124,9 +124,10 @@ def select_periods(results: Results, query: ResultsQuery) -> list[Period]:
     ]
 
 
-def rank_periods(source: ReportSource, periods: Sequence[Period], segment: str | None) -> Rankings:
+def rank_periods(source: ReportSource, periods: Sequence[Period], query: ResultsQuery) -> Rankings:
     """An offer that was paused for longer than it was served keeps its rates, but has no rank."""
-    table = combine_periods(periods, segment, source.results.exclusion_checksum, source.max_read_count)
+    checksum, span_s = source.results.exclusion_checksum, _get_span_s(query)
+    table = combine_periods(periods, query.segment, checksum, source.max_read_count, span_s=span_s)
     return Rankings(table, table.offers["served_s"] >= table.offers["paused_s"], periods)
 
 
@@ -136,13 +137,13 @@ def build_rankings(source: ReportSource, query: ResultsQuery) -> Rankings:
     The catalogue's other offers then follow without a rank, with their recorded rates. Raises `ReportSizeError`.
     """
     if query.selects_periods:
-        return rank_periods(source, select_periods(source.results, query), query.segment)
+        return rank_periods(source, select_periods(source.results, query), query)
     results, present = source.results, _build_present_table(source, query.segment)
     first = Rankings(present, present.offers["served_s"] > 0, ())
     is_first = first.is_ranked
     if not is_first.any() and results.periods:
         periods = select_periods(results, ResultsQuery(campaign=results.periods[-1].campaign_number))
-        if (campaign := rank_periods(source, periods, query.segment)).table.has_evidence.any():
+        if (campaign := rank_periods(source, periods, query)).table.has_evidence.any():
             first, is_first = campaign, np.ones(len(campaign.is_ranked), bool)
     present.offers["served_s"] = 0.0
     other_ids = set(present.offer_ids) - {first.table.offer_ids[index] for index in np.flatnonzero(is_first)}
@@ -161,6 +162,10 @@ def build_rankings(source: ReportSource, query: ResultsQuery) -> Rankings:
     is_ranked = np.zeros(len(table.offers), bool)
     is_ranked[: is_first.sum()] = first.is_ranked[is_first]
     return Rankings(table, is_ranked, first.periods)
+
+
+def _get_span_s(query: ResultsQuery) -> tuple[float, float]:
+    return query.start_s or 0.0, np.inf if query.end_s is None else query.end_s
 
 
 def _is_selected(scope_name: str, segment: str | None) -> bool:

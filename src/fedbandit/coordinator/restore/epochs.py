@@ -21,7 +21,7 @@ from fedbandit.coordinator.operator_changes.operator_commands import (
 from fedbandit.coordinator.restore.late_settings import combine_settings, is_confirmed_as_new, select_admin_token
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.results.inputs import get_current_results
-from fedbandit.coordinator.results.periods import copy_recent_results, merge_results
+from fedbandit.coordinator.results.periods import copy_recent_results, merge_results, rewind_results
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery
 from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState, Recovery
@@ -76,6 +76,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         contiguous_counts={} if state.recovery is None else state.recovery.contiguous_counts,
         default_budget=state.default_budget,
         time_correction_number=state.logged_time.correction_number,
+        time_correction_ms=state.logged_time.correction_ms,
         created_ms=state.created_ms,
     )
 
@@ -146,7 +147,10 @@ def merge_settings(
     state.past_segment_limits = segment_limits  # `write_plan` has dated the copy's changes as new ones.
     _merge_segment_limits(state, settings)
     state.offer_archive.add_hashes(settings.archived_id_hashes)
-    state.results = merge_results(get_current_results(state), settings.results)
+    results = settings.results
+    if settings.time_correction_number < state.logged_time.correction_number:  # Every later copy has priority.
+        results = rewind_results(results, state.logged_time.correction_ms - 1)
+    state.results = merge_results(get_current_results(state), results)
 
 
 def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> None:

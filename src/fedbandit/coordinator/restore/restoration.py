@@ -60,7 +60,7 @@ def restore_state(
     if unix_time_s < known_epoch - MAX_EPOCH_STEP:  # The clock cannot tell two restores from the same sources apart.
         known_epoch += secrets.randbelow(MAX_EPOCH_STEP)
     recovery = start_epoch(state, unix_time_s=max(unix_time_s, known_epoch + 1))
-    _repeat_time_correction(state, sources)
+    corrections = _repeat_time_correction(state, sources)
     for settings in sources.settings:
         merge_settings(state, recovery, settings)
     last_change, change_counts = max(recovery.change_counts.items()), recovery.change_counts
@@ -73,7 +73,9 @@ def restore_state(
             if record.time_ms is not None and record.position.number > change_counts.get(record.position.epoch, 0):
                 report.skipped.append((record, "a later epoch started without it, and has made other changes"))
         elif record.is_confirmed:
-            _repeat_change(state, recovery, record, report)
+            later_times_ms = (time_ms for position, time_ms in corrections if position > record.position)
+            time_ms = min([state.time_ms if record.time_ms is None else record.time_ms, *later_times_ms])
+            _repeat_change(state, recovery, record, time_ms, report)
         else:
             report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
     if admin_token_hash is not None:
@@ -102,28 +104,40 @@ def _select_applied_records(sources: RestoreSources, last_change: tuple[int, int
     return list(records.values())
 
 
-def _repeat_time_correction(state: CoordinatorState, sources: RestoreSources) -> None:
-    """Step back a state from before the last correction. The replicas' clocks repeat a step forward."""
-    copies = [LoggedTime(each.time_ms, correction_number=each.time_correction_number) for each in sources.settings]
-    latest = max([state.logged_time, *copies], key=lambda each: (each.correction_number, each.time_ms))
+def _repeat_time_correction(
+    state: CoordinatorState, sources: RestoreSources
+) -> list[tuple[changes.ChangePosition, int]]:
+    """Step back a state from before the last correction. The replicas' clocks repeat a step forward.
+
+    Return the position and the new time of each correction that only the records have.
+    """
+    copies = [
+        LoggedTime(each.time_ms, correction_number=each.time_correction_number, correction_ms=each.time_correction_ms)
+        for each in sources.settings
+    ]
+    latest, corrections = max([state.logged_time, *copies], key=lambda each: each.correction_number), []
     last_change = max([state.last_change, *(each.last_change for each in sources.settings)])
     for record in sorted(sources.records, key=lambda record: record.position):
         if record.is_confirmed and record.position > last_change and isinstance(record.change, changes.SetTime):
             latest = latest.apply_correction(to_milliseconds(record.change.time_s))
+            corrections.append((record.position, latest.time_ms))
     if latest.correction_number > state.logged_time.correction_number:
-        logged_time = LoggedTime(min(latest.time_ms, state.time_ms), correction_number=latest.correction_number)
+        logged_time = latest.restart_at(min(latest.correction_ms, state.time_ms))
         catalogue = plan_campaign_start(state, logged_time.time_ms)
         write_plan(state, Plan(changes.ChangeSummary(), catalogue=catalogue, logged_time=logged_time))
         state.created_ms = min([state.created_ms, *filter(None, (each.created_ms for each in sources.settings))])
+    return corrections
 
 
-def _repeat_change(state: CoordinatorState, recovery: Recovery, record: ChangeRecord, report: RestoreReport) -> None:
+def _repeat_change(
+    state: CoordinatorState, recovery: Recovery, record: ChangeRecord, time_ms: int, report: RestoreReport
+) -> None:
     (epoch, number), change, logged_time = record.position, record.change, state.logged_time
     report.missing_change_count += max(0, number - state.change_count - 1)
     if report.missing_change_count:
         recovery.contiguous_counts = {epoch: recovery.change_counts.get(epoch, 0)} | recovery.contiguous_counts
     is_replaced_token = isinstance(change, SetAdminToken) and epoch < recovery.admin_token_epoch
-    state.logged_time = LoggedTime(state.time_ms if record.time_ms is None else record.time_ms)
+    state.logged_time = LoggedTime(time_ms)
     if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and changes.is_recall(change):
         record_writes(state, change, state.catalogue, record.position)  # A late copy can add the unknown offers.
     try:

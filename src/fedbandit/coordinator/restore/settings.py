@@ -47,6 +47,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """Only the recent periods."""
     default_budget: Budget | None = None
     time_correction_number: int = 0
+    time_correction_ms: int = 0
     created_ms: int | None = None
 
     @property

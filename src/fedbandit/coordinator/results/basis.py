@@ -76,7 +76,12 @@ class Comparison(NamedTuple):
 
 def compare_bases(recorded: NDArray[np.void], current: NDArray[np.void]) -> Comparison:
     has_lost_rows = current["stored_count"] < recorded["stored_count"]
-    has_late_rows = np.any([current[name] > recorded[name] for name in _GROWING_FIELDS], axis=0)
+    has_late_rows = np.any([current[name] > recorded[name] for name in ("last_seal_ms", "period_row_count")], axis=0)
+    # A restored table can have rows that were evicted later, and lack the period's own until their resends.
+    lacks_newest_rows = (current["last_seal_ms"] < recorded["last_seal_ms"]) | (
+        2 * current["period_row_count"] < recorded["period_row_count"]
+    )
+    has_late_rows |= (current["row_count"] > recorded["row_count"]) & ~lacks_newest_rows
     has_other_exclusions = (current["exclusion_checksum"] != recorded["exclusion_checksum"]) & (
         current["excluded_checksum"] != recorded["excluded_checksum"]
     )

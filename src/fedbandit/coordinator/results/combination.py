@@ -1,6 +1,8 @@
 """The result of several periods: the mean of their records, weighted by served time. It reads nothing else."""
 
+import dataclasses
 import functools
+import itertools
 from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
@@ -10,7 +12,7 @@ from fedbandit.coordinator.results.basis import BASIS_DTYPE
 from fedbandit.coordinator.results.evaluation import divide_rate_sums, weigh_rates
 from fedbandit.coordinator.results.records import Estimates, Period
 from fedbandit.coordinator.results.tables import CHAIN, HAS_EVIDENCE, LOG_SD, RATE, SERVED_SHARE, Table
-from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.arrays import BoolArray, FloatArray
 from fedbandit.protocol.errors import InputError
 
 MAX_CELL_COUNT = 1_000_000
@@ -47,9 +49,11 @@ def combine_periods(
     exclusion_checksum: int,
     max_read_count: float,
     offer_ids: Collection[str] | None = None,
+    span_s: tuple[float, float] = (0.0, np.inf),
 ) -> Table:
     """Return the scopes `CHAIN` and `segment`, or all for None. `offer_ids` limits the offers.
 
+    A period does not count for an offer that it served only before or after `span_s`.
     The errors of different periods are added as if they were fully correlated, because their fits share rows.
     Raises `ReportSizeError`, also if all segments would need more than `max_read_count` stored cells.
     """
@@ -57,9 +61,9 @@ def combine_periods(
     store_counts = {name: count for name, count in store_counts.items() if segment is None or name in (CHAIN, segment)}
     records = tuple((each.estimates, each.basis) for each in periods if each.estimates and each.estimates.offers)
     ids = None if offer_ids is None else frozenset(offer_ids)
-    table = _combine_records(records, tuple(store_counts), exclusion_checksum, max_read_count, ids)
+    table = _combine_records(records, tuple(store_counts), exclusion_checksum, max_read_count, ids, span_s)
     scope_gains = np.array([gains[name] for name in store_counts])
-    return Table(table.offer_ids, table.offer_names, table.offers, store_counts, table.cells, scope_gains)
+    return dataclasses.replace(table, store_counts=store_counts, gains=scope_gains)
 
 
 @functools.lru_cache(2)
@@ -69,26 +73,29 @@ def _combine_records(
     exclusion_checksum: int,
     max_read_count: float,
     offer_ids: frozenset[str] | None,
+    span_s: tuple[float, float],
 ) -> Table:
     """An open dashboard repeats its request every few seconds. The result is shared, and has no counts or gains."""
     names: dict[str, str] = {}
     selected, read_count = [], 0
     for estimates, basis in records:
         table = tables.decode_table(estimates, CHAIN)
-        pairs = zip(table.offer_ids, table.offer_names, strict=True)
+        is_in_span = (table.offers["first_served_s"] < span_s[1]) & (span_s[0] < table.offers["last_served_s"])
+        is_in_span |= table.offers["served_s"] == 0
+        pairs = itertools.compress(zip(table.offer_ids, table.offer_names, strict=True), is_in_span)
         if found := {key: name for key, name in pairs if offer_ids is None or key in offer_ids}:
             names |= found
-            selected.append((estimates, basis))
+            selected.append((estimates, basis, is_in_span))
             read_count += len(table.offer_ids) * len(scope_names)
     check_report_size(len(names) * len(scope_names))
     segment = None if len(scope_names) > 2 else scope_names[-1]
     if segment is None and read_count > max_read_count:
         raise ReportSizeError(f"the report would read {read_count:,} rates; select one segment or fewer days")
     sums = _Sums(list(names), scope_names)
-    for estimates, basis in selected:
+    for estimates, basis, is_in_span in selected:
         rows = np.frombuffer(basis, BASIS_DTYPE)
         ignores_exclusions = (rows["stored_count"] > 0) & (rows["exclusion_checksum"] != exclusion_checksum)
-        sums.add_table(tables.decode_table(estimates, segment), ignores_exclusions)
+        sums.add_table(tables.decode_table(estimates, segment), is_in_span, ignores_exclusions)
     return sums.build_table(list(names.values()))
 
 
@@ -101,10 +108,11 @@ class _Sums:
         self._offers["last_served_s"] = self._offers["evidence_time_s"] = -np.inf
         self._offer_weights = np.zeros(len(offer_ids))
         self._cells = np.zeros((len(tables.CELL_FIELDS), len(scope_names), len(offer_ids)))
-        self._rate_weights, self._share_weights = np.zeros((2, len(scope_names), len(offer_ids)))
+        self._rate_weights, self._share_weights, self._values = np.zeros((3, len(scope_names), len(offer_ids)))
 
-    def add_table(self, table: Table, ignores_exclusions: np.ndarray) -> None:
+    def add_table(self, table: Table, is_selected: BoolArray, ignores_exclusions: BoolArray) -> None:
         source_offers, offers = tables.match_keys(table.offer_ids, self._offer_indexes)
+        source_offers, offers = source_offers[is_selected[source_offers]], offers[is_selected[source_offers]]
         source_scopes, scopes = tables.match_keys(table.store_counts, self._scope_indexes)
         source, sums = table.offers[source_offers], self._offers
         weights = source["served_s"] + PRIOR_WEIGHT * source["paused_s"]
@@ -125,15 +133,20 @@ class _Sums:
         cells[: LOG_SD + 1] = weigh_rates(cells, rate_weights)
         cells[SERVED_SHARE] *= weights
         self._cells[:, *target] += cells
+        self._values[target] += cells[RATE] * source["value"]
         self._rate_weights[target] += rate_weights
         self._share_weights[target] += weights
 
     def build_table(self, offer_names: list[str]) -> Table:
         cells, offers = self._cells, self._offers
+        for name in ("value", "delay_log_sd"):
+            offers[name] /= self._offer_weights
+        # Values weigh by redemptions, so that the value times the mean rate is the mean of the periods' products.
+        values = np.divide(
+            self._values, cells[RATE], np.tile(offers["value"], (len(cells[RATE]), 1)), where=cells[RATE] > 0
+        )
         cells[: LOG_SD + 1] = divide_rate_sums(cells[: LOG_SD + 1], self._rate_weights)
         cells[SERVED_SHARE] /= np.where(self._share_weights > 0, self._share_weights, 1.0)
         cells[HAS_EVIDENCE] = cells[HAS_EVIDENCE] > 0
-        for name in ("value", "delay_log_sd"):
-            offers[name] /= self._offer_weights
-        cells.flags.writeable = offers.flags.writeable = False
-        return Table(list(self._offer_indexes), offer_names, offers, {}, cells, np.zeros(0))
+        cells.flags.writeable = offers.flags.writeable = values.flags.writeable = False
+        return Table(list(self._offer_indexes), offer_names, offers, {}, cells, np.zeros(0), values)

@@ -31,6 +31,8 @@ MAX_RUN_COUNT = 20_000
 """A period ends early once it has this many."""
 MAX_SPLIT_DAY_COUNT = 14
 """The older part of a longer gap, as after a jump of logged time, becomes a single period."""
+GAP_GRACE_MS = 14 * DAY_MS
+"""After a longer gap, no period becomes final for this long, so that stores can upload and a clock can be corrected."""
 
 decode_runs = msgspec.msgpack.Decoder(list[Run]).decode
 
@@ -44,7 +46,12 @@ def extend_results(results: Results, catalogue: Catalogue, store_counts: Mapping
         runs = list_runs(catalogue, start_ms, end_ms)
         if store_counts and (period := create_period(runs, span_s, store_counts)):
             _append_period(periods, period)
-    return replace(results, until_ms=time_ms, periods=tuple(periods))
+        elif periods and _is_same_campaign(periods[-1], span_s, start_ms) and periods[-1].campaign_span_s != span_s:
+            periods[-1] = replace(periods[-1], campaign_span_s=span_s)
+    gap_ms = results.gap_ms
+    if time_ms - results.until_ms > gap_ms[1] - gap_ms[0] or gap_ms[1] + GAP_GRACE_MS <= time_ms:
+        gap_ms = results.until_ms, time_ms
+    return replace(results, until_ms=time_ms, periods=tuple(periods), gap_ms=gap_ms)
 
 
 def list_runs(catalogue: Catalogue, start_ms: int, end_ms: int) -> list[Run]:
@@ -84,10 +91,12 @@ def apply_update(results: Results, update: ResultsUpdate, time_ms: int) -> Resul
     if update.latest is not None:
         results = replace(results, latest=update.latest, estimated_offer_ids=update.estimated_offer_ids)
     periods, updates = list(results.periods), {each.start_ms: each for each in update.periods}
+    is_in_grace = results.gap_ms[1] - results.gap_ms[0] > GAP_GRACE_MS
     for index, period in enumerate(periods):
         if period.runs and (change := updates.get(period.start_ms)):
-            periods[index] = replace(period, basis=change.basis, estimates=change.estimates or period.estimates)
-        elif period.runs and period.final_ms + update.has_backlog * BACKLOG_GRACE_MS <= time_ms:
+            if change.estimates or len(change.basis) == len(period.basis):  # A copy can have replaced the period.
+                periods[index] = replace(period, basis=change.basis, estimates=change.estimates or period.estimates)
+        elif period.runs and not is_in_grace and period.final_ms + update.has_backlog * BACKLOG_GRACE_MS <= time_ms:
             periods[index] = replace(period, runs=b"")
     return replace(
         results,
@@ -97,18 +106,35 @@ def apply_update(results: Results, update: ResultsUpdate, time_ms: int) -> Resul
     )
 
 
-def rewind_results(results: Results, time_ms: int) -> Results:
-    """Call it after logged time has stepped back to `time_ms`. Removes what was recorded under later dates."""
+def rewind_results(results: Results, time_ms: int, step_ms: int = 0) -> Results:
+    """Call it after logged time has stepped back by `step_ms` to `time_ms`. Nothing keeps a later date.
+
+    If `time_ms` lies in the gap, that was the clock's jump, and the runs after it move back by `step_ms`.
+    """
     if results.until_ms is None or results.until_ms <= time_ms:
         return results
-    periods, until_ms = [each for each in results.periods if each.end_ms <= time_ms], time_ms
-    for period in results.periods[len(periods) :]:
-        if period.runs:
-            _append_part(periods, period, 0, time_ms)
-        else:
+    gap_start_ms, gap_end_ms = results.gap_ms
+    kept_ms = max(gap_start_ms, gap_end_ms - step_ms) if gap_start_ms <= time_ms < gap_end_ms else time_ms
+    kept_ms, until_ms = min(kept_ms, time_ms), time_ms
+    periods = [each for each in results.periods if each.end_ms <= kept_ms]
+    later = results.periods[len(periods) :]
+    for period in later:
+        if not period.runs:
             until_ms = min(until_ms, period.start_ms)
-    inherited_ms = min(results.inherited_ms, until_ms)
-    return replace(results, until_ms=until_ms, periods=tuple(periods), inherited_ms=inherited_ms)
+        elif part := _extract_part(period, 0, kept_ms):  # Evicted rows could not restore its rates.
+            _append_period(periods, replace(part, estimates=period.estimates, basis=period.basis))
+    for period in later:
+        if (first_ms := max(kept_ms, period.start_ms - step_ms)) < until_ms:
+            for start_ms, end_ms in _split_into_days(first_ms, min(until_ms, period.end_ms - step_ms)):
+                if part := _extract_part(period, start_ms, end_ms, step_ms):
+                    _append_period(periods, part)
+    return replace(
+        results,
+        until_ms=until_ms,
+        periods=tuple(periods),
+        inherited_ms=min(results.inherited_ms, until_ms - 1),  # A copy from the time of the step has priority.
+        gap_ms=(min(gap_start_ms, kept_ms), min(gap_end_ms, kept_ms)),
+    )
 
 
 def copy_recent_results(results: Results) -> Results:
@@ -132,8 +158,8 @@ def merge_results(results: Results, copy: Results) -> Results:
     for period in results.periods:
         if period.start_ms >= copy.until_ms:
             periods.append(replace(period, campaign_number=_find_campaign_number(periods, period)))
-        elif period.end_ms > copy.until_ms and period.runs:
-            _append_part(periods, period, copy.until_ms, period.end_ms)
+        elif period.end_ms > copy.until_ms and (part := _extract_part(period, copy.until_ms, period.end_ms)):
+            _append_period(periods, part)
     until_ms = max(results.until_ms or 0, copy.until_ms)
     return replace(results, until_ms=until_ms, periods=tuple(periods), inherited_ms=copy.until_ms)
 
@@ -153,12 +179,16 @@ def _clip_runs(runs: Iterable[Run], start_ms: int, end_ms: int) -> list[Run]:
 
 
 def _find_campaign_number(periods: Sequence[Period], period: Period) -> int:
-    """Another start begins the next campaign, and so does another end once the previous one has passed."""
     if not periods:
         return 1
-    (last_start_s, last_end_s), (start_s, end_s) = periods[-1].campaign_span_s, period.campaign_span_s
-    has_ended = last_end_s is not None and 1000 * last_end_s <= period.start_ms
-    return periods[-1].campaign_number + (start_s != last_start_s or (has_ended and end_s != last_end_s))
+    return periods[-1].campaign_number + (not _is_same_campaign(periods[-1], period.campaign_span_s, period.start_ms))
+
+
+def _is_same_campaign(last: Period, span_s: tuple[float, float | None], time_ms: int) -> bool:
+    """Another start begins the next campaign, and so does another end once the previous one has passed."""
+    (last_start_s, last_end_s), (start_s, end_s) = last.campaign_span_s, span_s
+    has_ended = last_end_s is not None and 1000 * last_end_s <= time_ms
+    return start_s == last_start_s and (end_s == last_end_s or not has_ended)
 
 
 def _append_period(periods: list[Period], period: Period) -> None:
@@ -185,10 +215,14 @@ def _append_period(periods: list[Period], period: Period) -> None:
     periods.append(period)
 
 
-def _append_part(periods: list[Period], period: Period, start_ms: int, end_ms: int) -> None:
-    runs = _clip_runs(decode_runs(period.runs), start_ms, end_ms)
-    if part := create_period(runs, period.campaign_span_s, period.store_counts):
-        _append_period(periods, part)
+def _extract_part(period: Period, start_ms: int, end_ms: int, step_ms: int = 0) -> Period | None:
+    """Return what lies between the two times after `period` has moved back by `step_ms`, without estimates."""
+    if not period.runs:
+        return None
+    runs = (
+        replace(run, start_ms=run.start_ms - step_ms, end_ms=run.end_ms - step_ms) for run in decode_runs(period.runs)
+    )
+    return create_period(_clip_runs(runs, start_ms, end_ms), period.campaign_span_s, period.store_counts)
 
 
 def _get_join_key(period: Period) -> object:

@@ -15,7 +15,7 @@ from fedbandit.coordinator.results.basis import BASIS_DTYPE, RowIndex, compare_b
 from fedbandit.coordinator.results.inputs import ResultsInput
 from fedbandit.coordinator.results.migrations import migrate_results
 from fedbandit.coordinator.results.periods import DAY_MS, create_run, decode_runs, extend_results, list_served_ends
-from fedbandit.coordinator.results.records import Period, PeriodUpdate, Results, ResultsUpdate
+from fedbandit.coordinator.results.records import Estimates, Period, PeriodUpdate, Results, ResultsUpdate
 from fedbandit.coordinator.results.tables import HAS_EVIDENCE, LOG_SD, LOWER, UPPER, Table
 from fedbandit.learning.arrays import IndexArray, IntArray, sum_by_index
 from fedbandit.learning.estimation.evidence import ChainDescription
@@ -45,6 +45,8 @@ class ResultRecorder:
         self._offer_numbers: Mapping[str, int] = {}
         self._served_ends: dict[bytes, dict[str, int]] = {}
         """The cache of `list_served_ends`."""
+        self._estimated_ids: dict[Estimates, list[str]] = {}
+        """The offers of each period's estimates."""
         self._next_start_ms = 0
         """The periods take turns, from the newest to the oldest. The last run stopped before this one."""
         self._bucket_full_s = 0.0
@@ -76,6 +78,11 @@ class ResultRecorder:
     ) -> tuple[tuple[PeriodUpdate, ...], bool]:
         """Also return whether the token bucket ran out before the last period."""
         self._served_ends = {each.runs: self._served_ends.get(each.runs) or list_served_ends(each) for each in periods}
+        self._estimated_ids = {
+            each: self._estimated_ids.get(each) or tables.decode_table(each, tables.CHAIN).offer_ids
+            for period in periods
+            if (each := period.estimates) is not None
+        }
         updates: list[PeriodUpdate] = []
         index = None
         for period in sorted(periods, key=lambda each: (each.start_ms > self._next_start_ms, -each.start_ms)):
@@ -97,31 +104,35 @@ class ResultRecorder:
     def _update_period(
         self, period: Period, index: RowIndex, rows: StoredRows, chain: ChainDescription, time_ms: int
     ) -> PeriodUpdate | None:
-        """Runs are only appended, so the offers of `period.estimates` are the first of the period's."""
         ends_ms = self._served_ends[period.runs]
         numbers = np.array([self._offer_numbers.get(offer_id, UNKNOWN_NUMBER) for offer_id in ends_ms], np.int64)
         current = index.describe_rows(numbers, period.start_ms, np.array(list(ends_ms.values()), np.int64))
-        recorded, stored = np.zeros_like(current), np.frombuffer(period.basis, BASIS_DTYPE)[: len(current)]
-        recorded[: len(stored)] = stored
+        recorded, stored = np.zeros_like(current), np.frombuffer(period.basis, BASIS_DTYPE)
+        stored_indexes, indexes = tables.match_keys(
+            self._estimated_ids[period.estimates] if period.estimates else (), {key: i for i, key in enumerate(ends_ms)}
+        )
+        recorded[indexes] = stored[stored_indexes]
+        has_lost_offers = len(indexes) < len(stored)  # After a step back of logged time.
         is_replaced, is_contested, basis = compare_bases(recorded, current)
         lag_ms = min(MAX_RUNNING_LAG_MS, RUNNING_LAG_SHARE * (time_ms - period.start_ms))
         is_deferred = (current["end_ms"] >= time_ms) & (recorded["end_ms"] > time_ms - lag_ms)
         is_deferred &= recorded["exclusion_checksum"] == current["exclusion_checksum"]
-        if not ((is_replaced | is_contested) & ~is_deferred).any():
+        is_deferred &= recorded["end_ms"] <= current["end_ms"]
+        if not (has_lost_offers or ((is_replaced | is_contested) & ~is_deferred).any()):
             basis[is_deferred] = recorded[is_deferred]
-            is_unchanged = basis[: len(stored)].tobytes() == period.basis
-            return None if is_unchanged else PeriodUpdate(period.start_ms, basis[: len(stored)].tobytes(), None)
+            is_unchanged = basis[indexes].tobytes() == period.basis
+            return None if is_unchanged else PeriodUpdate(period.start_ms, basis[indexes].tobytes(), None)
         table = estimate_period(period, numbers, rows, chain)
         if period.estimates is not None:
             previous = tables.decode_table(period.estimates)
-            if previous.offer_ids == table.offer_ids[: len(stored)] and len(previous.gains) == len(table.gains):
-                is_narrower = _measure_intervals(table)[: len(stored)] < _measure_intervals(previous)
-                is_replaced[: len(stored)] |= is_contested[: len(stored)] & is_narrower
-                _copy_rates(previous, table, np.flatnonzero(~is_replaced[: len(stored)]))
+            if len(previous.gains) == len(table.gains):
+                is_narrower = _measure_intervals(table)[indexes] < _measure_intervals(previous)[stored_indexes]
+                is_replaced[indexes] |= is_contested[indexes] & is_narrower
+                _copy_rates(previous, stored_indexes[~is_replaced[indexes]], table, indexes[~is_replaced[indexes]])
             else:  # A restore has replaced the period while it was estimated.
                 is_replaced[:] = True
-        if not is_replaced.any():
-            return PeriodUpdate(period.start_ms, basis[: len(stored)].tobytes(), None)
+        if not (has_lost_offers or is_replaced.any()):
+            return PeriodUpdate(period.start_ms, basis[indexes].tobytes(), None)
         basis[is_replaced] = current[is_replaced]
         evaluation.fill_gains(table, decode_runs(period.runs))
         return PeriodUpdate(period.start_ms, basis.tobytes(), tables.encode_table(table))
@@ -205,10 +216,10 @@ def _measure_intervals(table: Table) -> NDArray[np.float64]:
     return np.where(table.has_evidence, table.cells[UPPER, 0] - table.cells[LOWER, 0], np.inf)
 
 
-def _copy_rates(source: Table, target: Table, indexes: IndexArray) -> None:
-    target.cells[:, :, indexes] = source.cells[:, :, indexes]
+def _copy_rates(source: Table, source_indexes: IndexArray, target: Table, indexes: IndexArray) -> None:
+    target.cells[:, :, indexes] = source.cells[:, :, source_indexes]
     for name in ("evidence_time_s", "delay_log_sd"):
-        target.offers[name][indexes] = source.offers[name][indexes]
+        target.offers[name][indexes] = source.offers[name][source_indexes]
 
 
 def _build_latest_table(summary: RateSummary, chain: ChainDescription) -> Table:

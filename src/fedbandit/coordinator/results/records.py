@@ -36,7 +36,7 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
     end_ms: int
     campaign_number: int
     campaign_span_s: tuple[float, float | None]
-    """The campaign's start and end in the catalogue, at `end_ms`."""
+    """The campaign's last start and end in the catalogue, up to the next period."""
     store_counts: dict[str, int]
     """By segment, without revoked stores."""
     runs: bytes
@@ -65,6 +65,8 @@ class Results(msgspec.Struct, frozen=True):
     """Up to this time, `periods` comes from the epochs before the last restore."""
     migrated_points: tuple[tuple[int, dict[str, dict[str, float]]], ...] = ()
     """The chart of release 0.3.0: times, and the leading offers' values by segment and offer ID."""
+    gap_ms: tuple[int, int] = (0, 0)
+    """The start and the end of the longest recent step of `until_ms`, as after an outage or a jump of logged time."""
 
 
 class PeriodUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -57,6 +57,14 @@ class Table:
     """By `CELL_FIELDS`, scope and offer."""
     gains: FloatArray
     """By scope and `GAIN_FIELDS`."""
+    mean_values: FloatArray | None = None
+    """By scope and offer, the mean value of a redemption over several periods. It is not encoded."""
+
+    def get_values(self) -> FloatArray:
+        """Return the value of a redemption by scope and offer."""
+        if self.mean_values is None:
+            return np.broadcast_to(self.offers["value"], self.cells.shape[1:])
+        return self.mean_values
 
     @property
     def has_evidence(self) -> BoolArray:
@@ -84,7 +92,7 @@ def join_tables(parts: Iterable[tuple[Table, BoolArray]], store_counts: dict[str
     scope_indexes = {name: index for index, name in enumerate(store_counts)}
     names: dict[str, str] = {}
     offers: list[NDArray[np.void]] = []
-    cells, gains = [], np.zeros((len(store_counts), len(GAIN_FIELDS)))
+    cells, values, gains = [], [], np.zeros((len(store_counts), len(GAIN_FIELDS)))
     for table, is_selected in parts:
         indexes = [index for index in np.flatnonzero(is_selected).tolist() if table.offer_ids[index] not in names]
         names |= {table.offer_ids[index]: table.offer_names[index] for index in indexes}
@@ -94,9 +102,10 @@ def join_tables(parts: Iterable[tuple[Table, BoolArray]], store_counts: dict[str
         offers.append(table.offers[indexes])
         cells.append(create_cells(len(store_counts), len(indexes)))
         cells[-1][:, scopes] = table.cells[:, source_scopes][:, :, indexes]
-    return Table(
-        list(names), list(names.values()), np.concatenate(offers), store_counts, np.concatenate(cells, 2), gains
-    )
+        values.append(np.tile(offers[-1]["value"], (len(store_counts), 1)))
+        values[-1][scopes] = table.get_values()[source_scopes][:, indexes]
+    arrays = np.concatenate(cells, 2), gains, np.concatenate(values, 1)
+    return Table(list(names), list(names.values()), np.concatenate(offers), store_counts, *arrays)
 
 
 def encode_table(table: Table) -> Estimates:

@@ -51,7 +51,7 @@ def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> Recovery:
     """
     state.log_format_version = FORMAT_VERSION
     recovery = begin_epoch(state, max(state.version.epoch + 1, int(unix_time_s)))
-    state.logged_time = LoggedTime(state.time_ms, correction_number=state.logged_time.correction_number)
+    state.logged_time = state.logged_time.restart_at(state.time_ms)
     return recovery
 
 

@@ -37,12 +37,18 @@ class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
     """That of the last `Tick`."""
     correction_number: int = 0
     """Rises with each correction by the operator."""
+    correction_ms: int = 0
+    """The time that the last one set. A later time from before that correction came from a wrong clock."""
 
     def apply_correction(self, time_ms: int) -> "LoggedTime":
         """The number is at least the time in seconds, so that a correction after a restore does not reuse one."""
         reports = {name: replace(report, time_ms=time_ms) for name, report in self.reports.items()}
         number = max(self.correction_number + 1, time_ms // 1000)
-        return LoggedTime(time_ms, self.tick_count, reports, correction_number=number)
+        return LoggedTime(time_ms, self.tick_count, reports, correction_number=number, correction_ms=time_ms)
+
+    def restart_at(self, time_ms: int) -> "LoggedTime":
+        """Return the time of a new epoch, which has no reports yet."""
+        return LoggedTime(time_ms, correction_number=self.correction_number, correction_ms=self.correction_ms)
 
     def apply_tick(self, tick: Tick) -> "LoggedTime":
         if tick.time_correction_number != self.correction_number:  # Its time can derive from the uncorrected one.
@@ -58,7 +64,8 @@ class LoggedTime(msgspec.Struct, frozen=True, array_like=True):
             return replace(self, tick_count=self.tick_count + 1, reports=reports, clock_lead_ms=0)
         min_time_ms = min(self.time_ms, times_ms[-majority]) if self.is_provisional else self.time_ms
         time_ms = max(min_time_ms, times_ms[majority - 1])
-        return LoggedTime(time_ms, self.tick_count + 1, reports, False, tick.clock_lead_ms, self.correction_number)
+        correction = self.correction_number, self.correction_ms
+        return LoggedTime(time_ms, self.tick_count + 1, reports, False, tick.clock_lead_ms, *correction)
 
     def compute_disputed_lag_s(self) -> int:
         """Return how far logged time lags if the slowest clock of a bare majority is wrong, which a store can tell.

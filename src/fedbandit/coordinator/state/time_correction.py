@@ -80,7 +80,7 @@ def _move_times_back(state: CoordinatorState, step_ms: int) -> None:
     times_ms = view_rows(state.evidence)["time_ms"]
     np.copyto(times_ms, np.maximum(0, times_ms - step_ms), where=times_ms > now_ms)
     state.time_correction_count += 1
-    state.results = rewind_results(state.results, now_ms)
+    state.results = rewind_results(state.results, now_ms, step_ms)
     state.estimation_basis = replace(state.estimation_basis, time_ms=move_time(state.estimation_basis.time_ms))
     state.publication_bucket_full_s = 0.0
     state.estimates_revision += bool(state.estimates_revision)  # Estimates that are being computed do not apply.
