@@ -1,10 +1,13 @@
 """What a command prints is true, and the input that it accepts yields usable files."""
 
+import re
+
 import pytest
 from click.testing import CliRunner
 from hypothesis import example, given
 from hypothesis import strategies as st
 
+from fedbandit.admin.client import AdminClient
 from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.cli.main import main
 from fedbandit.coordinator.admin.formatting import (
@@ -14,10 +17,13 @@ from fedbandit.coordinator.admin.formatting import (
     format_share,
     format_value,
 )
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import MAX_OFFER_VALUE, MAX_SEGMENT_COUNT, MIN_OFFER_VALUE
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.spreadsheets.readers import unify_segments
-from tests.admin.harness import run_chain
+from tests.admin.harness import run_chain, upload_evidence
+from tests.waiting import wait_until
 
 LOS_ANGELES_NEW_YEAR_S = 32_503_708_800
 """3000-01-01 08:00 UTC."""
@@ -62,6 +68,33 @@ def test_refused_command_prints_only_its_error(chain):
     stores_path.write_text("store_id,segment\n004,city\n")
     chain.run_command("stores", "import", stores_path, "--json", chain.directory / "absent" / "a.json", exit_code=1)
     assert len(chain.admin.get_stores()) == 3
+
+
+def test_import_that_the_cluster_refuses_prints_only_its_error(chain, monkeypatch):
+    def refuse_change(*_arguments, **_options):
+        raise RefusedError(Refusal(RefusalCode.MALFORMED, "refused"))
+
+    for name in ("submit_change", "submit_command"):
+        monkeypatch.setattr(AdminClient, name, refuse_change)
+    path = chain.write_file("stores.csv", "store_id,segment\n004,city\n")
+    for options in ([], ["--dry-run"]):
+        assert chain.run_command("stores", "import", path, *options, exit_code=1).startswith("Error: ")
+
+
+def test_ranking_prints_a_small_value(tmp_path):
+    offers = (Offer("apple", value=0.00004, outcome_window_s=0.1),)
+    with run_chain(tmp_path, offers=offers, stores={"002": "city", "003": "city"}) as chain:
+        upload_evidence(chain, "002", "003")
+        wait_until(lambda: chain.admin.get_estimates("city")[0].rank)
+        cells = re.split(r"  +", chain.run_command("offers", "rank", "--chain").splitlines()[1])
+        assert parse_number(cells[3]) == 0.00004 and 0 < parse_number(cells[6]) <= 0.00004
+        assert "No rates are recorded" in chain.run_command("offers", "rank", "--end", "2001-01-01")
+
+
+def test_replicas_add_refuses_a_host_that_no_store_can_reach(tmp_path):
+    assert run_init(tmp_path, "127.0.0.1").exit_code == 0
+    arguments = ["replicas", "add", "--host", "127.0.0.1", "--host", "0.0.0.0", "--config", str(tmp_path)]
+    assert "'0.0.0.0' is not the address of one host" in CliRunner().invoke(main, arguments).output
 
 
 def test_change_that_serves_nothing_has_a_warning(chain):

@@ -4,6 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, SetTime
 from fedbandit.coordinator.restore.change_record import ChangeRecord
 from fedbandit.coordinator.restore.epochs import capture_settings
@@ -14,7 +15,8 @@ from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.protocol import messages
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.refusals import RefusalCode
-from tests.coordinator.harness import INTERVAL_S, START_S, InMemoryCoordinator, seal_increment
+from tests.aggregator.test_cohorts import upload_masked
+from tests.coordinator.harness import INTERVAL_S, POOLING_RULE, START_S, InMemoryCoordinator, seal_increment
 
 
 def correct_time(coordinator, step_s):
@@ -40,6 +42,16 @@ def test_step_back_keeps_ages_and_the_upload_interval():
     assert (refusal.code, refusal.retry_after_s) == (RefusalCode.TOO_EARLY, INTERVAL_S - 10)
     coordinator.advance_time(INTERVAL_S - 10)
     assert isinstance(upload_increment(coordinator, 3), messages.UploadReply)
+
+
+def test_step_back_keeps_the_deadline_of_a_waiting_cohort():
+    coordinator = InMemoryCoordinator()
+    coordinator.advance_time(DAY_S)
+    upload_masked(coordinator, "a")
+    correct_time(coordinator, -DAY_S)
+    assert not choose_cohorts(coordinator.state)
+    coordinator.advance_time(POOLING_RULE.deadline_s)
+    assert len(choose_cohorts(coordinator.state)) == 1
 
 
 def test_tick_from_before_a_correction_does_not_undo_it():
