@@ -27,7 +27,7 @@ Regret over each comparator, as geometric means with the worst case. These are t
 | Group | Runs | Value lost | Over 0.3.0's | Over the better of 0.1.0's and 0.3.0's |
 |---|---|---|---|---|
 | `standard` | 14 | 0.67% | 0.71 (0.97) | 1.02 (1.13) |
-| `chains` | 24 | 3.1% | 0.93 (1.16), on 12 | 0.81 (1.20), with only 0.1.0's on 12 |
+| `chains` | 24 | 3.1% | 0.88 (1.16), on 16 | 0.83 (1.20), with only 0.1.0's on 8 |
 | `retail`; `long`; `hard` | 6 each | 4.5%; 4.5%; 7.6% | 0.47; 0.43; 0.65 | |
 | `119-days`; `weekly` | 4 each | 4.8%; 4.5% | 0.44; 0.44 | |
 | `late-chains` | 12 | 12.6% | 0.89 (1.49) | |
