@@ -9,13 +9,13 @@ import pickle
 from pathlib import Path
 
 import click
+import msgspec
 
 from benchmarks.propagation.changes import submit_changes, summarize_arrivals
 from benchmarks.propagation.stores import WatchLoad, WatchResult
 from benchmarks.propagation.traffic import STEADY_INTERVAL_S
 from benchmarks.storm.generator import run_load
 from benchmarks.storm.remote import directory_argument, load_chain, shard_option, store_count_option
-from fedbandit.cli.output import write_json
 from fedbandit.server.https import raise_file_limit
 
 path_type = click.Path(path_type=Path)
@@ -60,7 +60,7 @@ def report_arrivals(changes_path: Path, result_paths: tuple[Path, ...], fault_s:
     result = WatchResult()
     for path in result_paths:
         result.add_result(pickle.loads(path.read_bytes()))
-    write_json(Path("-"), summarize_arrivals(result, pickle.loads(changes_path.read_bytes()), fault_s))
+    click.echo(msgspec.json.encode(summarize_arrivals(result, pickle.loads(changes_path.read_bytes()), fault_s)))
 
 
 if __name__ == "__main__":

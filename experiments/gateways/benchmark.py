@@ -98,6 +98,8 @@ def main(
                     changes += submit_changes(chain, [time.time()])
             with measure_phase("storm", storm_count):
                 storm = run_load(Load(*arguments, chain.exchanges[:storm_count], phase_s / 2), generator_cpus)
+            if len(storm.finished_s) < storm_count:
+                raise RuntimeError(f"{len(storm.finished_s)} of {storm_count} stores finished: {storm.error_counts}")
             figures["storm"]["p99_s"] = np.quantile(np.subtract(storm.finished_s, storm.scheduled_s), 0.99).item()
             with measure_phase("leader killed", store_count):
                 cluster.kill_replica(cluster.find_leader())
