@@ -161,6 +161,35 @@ def test_replayed_events_reach_the_decision_log_once(coordinator, tmp_path):
     ]
 
 
+@pytest.mark.parametrize("logged_count", [1, 3_000])
+def test_replay_skips_the_events_that_the_decision_log_got_before_their_commit(coordinator, tmp_path, logged_count):
+    store = Store(coordinator, tmp_path / "state", decision_log_path=tmp_path / "log")
+    decisions = store.serve_customers(logged_count)
+    store.client._dependencies.decision_log.write_events()
+    decisions += store.serve_customers(2)
+    crash_after_write(store)
+    store.client.close()
+    events = map(json.loads, (tmp_path / "log").read_text().splitlines())
+    expected = [(name, each.decision_id) for each in decisions for name in ("decision", "outcome")]
+    assert sorted((each["event"], each["decision_id"]) for each in events) == sorted(expected)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_unreadable_journal_loses_only_its_own_events(store, index):
+    [decision] = store.serve_customers(1)
+    write_journal(store)
+    store.client.close()
+    path = list_journal_paths(store.directory)[index]
+    path.unlink()
+    path.symlink_to(path)
+    store.start_client()
+    assert store.client.record_outcome(decision.decision_id, True) is OutcomeResult.DUPLICATE
+    [decision] = store.serve_customers(1)
+    crash_after_write(store)
+    assert store.client.record_outcome(decision.decision_id, True) is OutcomeResult.DUPLICATE
+    assert store.status.storage_error is None
+
+
 def test_events_are_not_replayed_on_a_state_that_lacks_earlier_ones(store, tmp_path):
     store.client.close()
     shutil.copy(store.directory / FILE_NAME, tmp_path / "backup")

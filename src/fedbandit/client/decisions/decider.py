@@ -395,6 +395,8 @@ class Decider:
             if checkout_id:
                 self._last_checkouts.add_checkout(checkout_id, decisions)
         self._events[:] = events
+        if self._decision_log is not None:
+            self._decision_log.mark_events_as_replayed()
 
     def _import_decision(self, decision: OfflineDecision, now_s: float) -> str:
         coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")

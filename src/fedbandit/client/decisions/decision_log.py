@@ -13,6 +13,8 @@ from fedbandit.client.storage.records import Section
 
 MAX_BUFFERED_EVENT_COUNT = 1_000_000
 MAX_UNWRITTEN_BYTES = 64 * 1024 * 1024
+TAIL_SLACK_BYTES = 256 * 1024
+"""For the lines that a start does not replay: checkouts without an offer, and events after the journal's last write."""
 
 
 class _DecisionEvent(msgspec.Struct, tag_field="event", tag="decision", gc=False):
@@ -33,10 +35,15 @@ class _WithdrawalEvent(msgspec.Struct, tag_field="event", tag="withdrawal", gc=F
     decision_id: str
 
 
+_Event = _DecisionEvent | _OutcomeEvent | _WithdrawalEvent
+_DECODER = msgspec.json.Decoder(_Event)
+
+
 class DecisionLog:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._events: deque[_DecisionEvent | _OutcomeEvent | _WithdrawalEvent] = deque(maxlen=MAX_BUFFERED_EVENT_COUNT)
+        self._events: deque[_Event] = deque(maxlen=MAX_BUFFERED_EVENT_COUNT)
+        self._replayed_count = 0
         self._unwritten = bytearray()
         self._dropped_count = 0
         self.error: str | None = None
@@ -50,6 +57,10 @@ class DecisionLog:
     def add_withdrawal(self, time_s: float, decision_id: str) -> None:
         self._events.append(_WithdrawalEvent(time_s, decision_id))
 
+    def mark_events_as_replayed(self) -> None:
+        """Lines are written before their commit, so the file may already end with the events that were added so far."""
+        self._replayed_count = len(self._events)
+
     def report_blocked_write(self) -> None:
         self.error = f"cannot write the decision log {self.path}: the write does not return"
 
@@ -57,6 +68,8 @@ class DecisionLog:
         """Append whole lines only. Events that cannot be written wait in memory, up to `MAX_UNWRITTEN_BYTES`."""
         events = [self._events.popleft() for _ in range(len(self._events))]
         self._dropped_count += len(events) == MAX_BUFFERED_EVENT_COUNT  # The buffer has dropped an unknown number.
+        if count := self._replayed_count:
+            events[:count], self._replayed_count = self._remove_logged_events(events[:count]), 0
         if len(self._unwritten) < MAX_UNWRITTEN_BYTES:
             self._unwritten += JSON_ENCODER.encode_lines(events)
         else:
@@ -70,6 +83,19 @@ class DecisionLog:
         if self._dropped_count:
             errors.append(f"the decision log {self.path} lacks at least {self._dropped_count} events")
         self.error = "; ".join(errors) or None
+
+    def _remove_logged_events(self, events: list[_Event]) -> list[_Event]:
+        """A pipe has size 0 and is not read. Like a rotated or unreadable file, it gets every event."""
+        logged = set()
+        with suppress(OSError):
+            if size := self.path.stat().st_size:
+                with self.path.open("rb") as file:
+                    file.seek(max(0, size - 2 * len(JSON_ENCODER.encode_lines(events)) - TAIL_SLACK_BYTES))
+                    for line in file:
+                        with suppress(msgspec.DecodeError, UnicodeDecodeError):  # A partial line.
+                            event = _DECODER.decode(line)
+                            logged.add((type(event), event.decision_id))
+        return [each for each in events if (type(each), each.decision_id) not in logged]
 
     def _append_unwritten(self) -> None:
         """Open the file for each write, so that it can be rotated. Read access would keep a pipe from breaking."""

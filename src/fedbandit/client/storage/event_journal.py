@@ -9,6 +9,7 @@ Invariants:
 - An event is replayed only if the saved state has every earlier one.
 """
 
+import logging
 import os
 import struct
 import threading
@@ -23,11 +24,14 @@ from typing import Literal
 import msgspec
 
 from fedbandit.client.storage.database import FILE_NAME
-from fedbandit.client.storage.database_reader import convert_read_errors
+from fedbandit.client.storage.database_reader import convert_read_errors, retry_read
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import write_private_file
+
+logger = logging.getLogger(__name__)
 
 WRITE_INTERVAL_REAL_S = 0.25
 CLOSE_TIMEOUT_S = 5.0
@@ -94,9 +98,9 @@ class EventJournal:
         self._thread = threading.Thread(target=self._run_thread, name="fedbandit-journal", daemon=True)
 
     def load_events(self, saved: Records) -> None:
-        """Set `events` to those that `saved` lacks, or raise `StorageError`."""
+        """Set `events` to those that `saved` lacks."""
         start = saved.decode_section(Section.JOURNAL_POSITION, int) or 0
-        batches = [batch for path in self._paths for batch in _read_batches(path)]
+        batches = [batch for path in self._paths for batch in _load_batches(path)]
         events: list[Event] = []
         for batch in sorted(batches, key=lambda each: each.position):
             if (known_count := start + len(events) - batch.position) < 0:
@@ -192,6 +196,15 @@ class EventJournal:
                 if self._committed_position == self.snapshot_position == self._position:
                     os.ftruncate(file.descriptor, 0)
             os.close(file.descriptor)
+
+
+def _load_batches(path: Path) -> list[_Batch]:
+    """The committed state is complete without the journal, so an unreadable file counts as a deleted one."""
+    try:
+        return retry_read(lambda: list(_read_batches(path)))
+    except StorageError as error:
+        logger.warning("the events that followed the last commit are lost: %s", error)
+        return []
 
 
 def _read_batches(path: Path) -> Iterator[_Batch]:
