@@ -47,8 +47,13 @@ def test_lock_is_never_held_during_file_access_imports_or_waits(tmp_path, planne
         sampler=None,
     )
 
+    journal = store.client._dependencies.journal
+
     def record_call(frame, event, function):
-        if event == "c_call" and store.client._decider._lock._is_owned():
+        """A snapshot takes the journal's lock under that of the decisions, so nothing may block under either."""
+        if event != "c_call" or getattr(function, "__self__", None) is journal._lock:
+            return
+        if store.client._decider._lock._is_owned() or journal._lock.locked():
             calls.add((function.__module__ or type(function.__self__).__module__, function.__name__))
 
     coordinator.publish_demand()
@@ -59,6 +64,7 @@ def test_lock_is_never_held_during_file_access_imports_or_waits(tmp_path, planne
             store.serve_customers(3, customer_key=str(index))
             store.client.select_offers(2)
             store.client.get_ranking()
+            journal.write_events()
             store.skip_time(10)
         coordinator.restore_backup(backup)
         coordinator.apply_change(UpdateOffers(("bread",), is_paused=True))

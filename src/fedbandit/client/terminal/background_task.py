@@ -23,10 +23,11 @@ class BackgroundTask:
         """`run_step` returns the seconds until the next step. The thread calls `finish` after the last one."""
         self._name, self._run_step, self._stall_timeout_s, self._finish = name, run_step, stall_timeout_s, finish
         self._requests: SimpleQueue[SimpleQueue[None] | None] = SimpleQueue()
-        self._is_stopping = False
+        self._is_stopping = self._has_ended = False
+        self._end_token: SimpleQueue[None] = SimpleQueue()
         self._step_start_s: float | None = None
         self._error: str | None = None
-        self._thread = threading.Thread(target=self._run_steps, name=f"fedbandit-{name}", daemon=True)
+        self._thread = threading.Thread(target=self._run_thread, name=f"fedbandit-{name}", daemon=True)
 
     @property
     def error(self) -> str | None:
@@ -52,8 +53,17 @@ class BackgroundTask:
         """Request a last step, and return whether the thread has ended within `timeout_s`."""
         self._is_stopping = True
         self.request_step()
-        self._thread.join(timeout_s)
-        return not self._thread.is_alive()
+        with suppress(Empty):  # Under eventlet on Python 3.14, `Thread.join` raises at its timeout.
+            self._end_token.put(self._end_token.get(timeout=timeout_s))
+            self._thread.join(timeout_s)
+        return self._has_ended
+
+    def _run_thread(self) -> None:
+        try:
+            self._run_steps()
+        finally:
+            self._has_ended = True
+            self._end_token.put(None)
 
     def _run_steps(self) -> None:
         delay_s, is_last_step = 0.0, False
