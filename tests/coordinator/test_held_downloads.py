@@ -1,13 +1,16 @@
 """Downloads that real replicas hold."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from fedbandit import StoreClient
 from fedbandit.admin.client import AdminClient
 from fedbandit.client.http.transport import HEARTBEAT_REPLY, HttpsTransport
-from fedbandit.coordinator.operator_changes.changes import SetHoldout, SetStoreToken, UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import SetHoldout, SetStoreToken, UpdateOffers, UpsertOffers
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import MAX_HOLD_S
@@ -117,6 +120,36 @@ def test_abandoned_holds_do_not_exhaust_the_token_limit(deployment):
             pass
     with hold_download(client, "store-2") as first, hold_download(client, "store-2"):
         assert read_reply(first).view.catalogue is None
+
+
+def test_end_of_an_abandoned_hold_does_not_replace_a_newer_report(deployment):
+    def post_download(version, hold=None):
+        request = ViewRequest("store-9", known, version, hold, is_budget_exhausted=hold is not None)
+        return client.post(VIEW_PATH, "store-9", encode_message(request))
+
+    client, admin = ReplicaClient(deployment), AdminClient(deployment.admin_config)
+    known = KnownSections(compute_tag(client.download("store-9").view.catalogue))
+    with ThreadPoolExecutor() as executor:
+        abandoned = executor.submit(post_download, "0.3.0", LONG_HOLD)
+        wait_until(lambda: admin.get_store("store-9").client_version == "0.3.0")
+        post_download("0.4.0")
+        wait_until(lambda: admin.get_store("store-9").client_version == "0.4.0")
+        expected = admin.get_store("store-9")
+        admin.submit_change(UpdateOffers((OFFER_ID,), value=9.0))
+        abandoned.result()
+    client.download("store-11")
+    wait_until(lambda: admin.get_store("store-11").last_contact_s)
+    assert admin.get_store("store-9") == replace(expected, has_current_catalogue=False)
+
+
+def test_change_that_clears_a_confirmation_ends_the_hold_although_the_catalogue_is_equal(deployment):
+    admin = AdminClient(deployment.admin_config)
+    admin.submit_change(UpsertOffers((Offer("local", segments=("segment-0",)),)))
+    with hold_with_heartbeats(deployment, "store-10") as wait_for_reply:
+        wait_until(lambda: admin.get_store("store-10").has_current_catalogue)
+        admin.submit_change(UpsertOffers((Offer("local", segments=("segment-0", "segment-1")),)))
+        assert not admin.get_store("store-10").has_current_catalogue
+        assert not decode_message(wait_for_reply()[1], ViewReply).view.has_sections
 
 
 def test_store_follows_recalls_through_the_loss_of_each_replica(tmp_path):

@@ -167,7 +167,9 @@ class Coordinator:
     def _record_store_report(self, request: StoreRequest, *, is_served: bool) -> None:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""
         state, known, reporter = self._machine.state, request.known, self._clock_reporter
-        if known is None or (account := authenticate_store(state, request.store_id, request.token_hash)) is None:
+        if known is None or request.has_waited:
+            return
+        if (account := authenticate_store(state, request.store_id, request.token_hash)) is None:
             return
         store_id, version = account.store_id, request.client_version
         is_current = known.catalogue_tag == store_api.get_catalogue(state, account, known).tag

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES, Count, Tag
@@ -52,9 +53,23 @@ def apply_patch(base: bytes, encoded_patch: bytes) -> bytes:
     return result
 
 
+def decode_changed_offers(base: bytes, target: bytes) -> tuple[Catalogue, Catalogue]:
+    """Return the offers that only `base` has, and those that only `target` has, each in no particular order."""
+    old, new = set(_list_offers(base)), set(_list_offers(target))
+    return _decode_offers(old - new), _decode_offers(new - old)
+
+
+def _decode_offers(encoded_offers: set[bytes]) -> Catalogue:
+    return Catalogue(tuple(decode_message(each, Offer) for each in encoded_offers))
+
+
+def _list_offers(encoded: bytes) -> list[bytes]:
+    return list(map(bytes, decode_message(encoded, _EncodedOffers).offers)) if encoded else []
+
+
 def _split_catalogue(encoded: bytes) -> Iterator[tuple[int, bytes]]:
     """Yield the bytes before the offers, each offer, and the bytes after them, each with its start."""
-    offers = list(map(bytes, decode_message(encoded, _EncodedOffers).offers)) if encoded else []
+    offers = _list_offers(encoded)
     head, _, tail = encoded.partition(b"".join(offers)) if offers else (encoded, b"", b"")
     start = 0
     for item in filter(None, (head, *offers, tail)):

@@ -1,7 +1,7 @@
 """Holds downloads in an ingress worker, so that the core's work does not grow with the number of idle stores.
 
 Invariants:
-- The core authenticates each hold, and issues its ticket. A change of the store's settings has it checked again.
+- The core authenticates each hold, and issues its ticket. A change of the store's settings ends the hold.
 - Every heartbeat and notice follows a report, and so a quorum read. Without reports, the stores time out and move on.
 - Any other reply comes from the core, like that to a new request.
 - At most `max_forwarded_count` holds wait for the core. The others wait here, so that uploads go on.
@@ -38,7 +38,7 @@ class ReplyStream(Protocol):
 @dataclass(slots=True, eq=False)
 class _Download:
     request: Any
-    """A parsed request with the fields `store_id`, `token_hash`, `hold` and `held_s`."""
+    """A parsed request with the fields `store_id`, `token_hash`, `hold`, `held_s` and `has_waited`."""
     stream: ReplyStream
     start_s: float
     group: "_Group | None" = None
@@ -112,7 +112,7 @@ class HeldDownloads:
             await self._has_work.wait()
             now_s = time.monotonic()
             due = self._end_timers.pop_due_downloads(now_s)
-            self._check_again([each for each in due if each.group is not None and each.end_s <= now_s])
+            self._end_holds([each for each in due if each.group is not None and each.end_s <= now_s])
             for _ in range(min(len(self._writes), WRITES_PER_INTERVAL)):
                 self._write_reply(*self._writes.popleft())
             self._end_timers.remove_finished_downloads(self.count)
@@ -140,7 +140,7 @@ class HeldDownloads:
         if (previous := self._downloads_by_store.get(download.request.store_id)) is not None:
             older, download = sorted((previous, download), key=lambda each: each.start_s)
             older.request = replace(older.request, hold=None)  # Usually one that the store has abandoned.
-            self._check_again([older])
+            self._end_holds([older])
             if download is previous:
                 return
         if (group := self._groups.get(ticket.group)) is None:
@@ -170,9 +170,10 @@ class HeldDownloads:
             if not group.downloads:
                 del self._groups[group.key]
 
-    def _check_again(self, downloads: Iterable[_Download]) -> None:
-        """Let the core answer each download, or issue a new ticket."""
+    def _end_holds(self, downloads: Iterable[_Download]) -> None:
+        """Let the core answer each download."""
         for download in dict.fromkeys(downloads):
+            download.request = replace(download.request, has_waited=True)
             self._cancel_ticket(download)
             self._queue.append(download)
         self._forward_queued()
@@ -193,7 +194,7 @@ class HeldDownloads:
         report = decode_message(response.body, HoldReport)
         held = self._downloads_by_store
         changed_ids = held if report.changed_store_ids is None else report.changed_store_ids
-        self._check_again([held[store_id] for store_id in changed_ids if store_id in held])
+        self._end_holds([held[store_id] for store_id in changed_ids if store_id in held])
         for group, group_report in zip(groups, report.groups, strict=True):
             group.revision = report.revision
             self._apply_group_report(group, group_report, sent_s + report.waited_s)
@@ -205,7 +206,7 @@ class HeldDownloads:
         if not report.has_ended:
             self._update_model(group, report.estimates_tag)
         elif report.notice is None:
-            self._check_again(group.downloads)
+            self._end_holds(group.downloads)
         else:
             for download in list(group.downloads):
                 self._cancel_ticket(download)

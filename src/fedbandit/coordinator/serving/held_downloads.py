@@ -6,7 +6,7 @@ Invariant: a ticket or a report is a function of the state after a quorum read. 
 import asyncio
 import functools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -22,11 +22,17 @@ from fedbandit.server.held_downloads import MAX_REPORT_INTERVAL_S
 from fedbandit.server.hold_messages import TICKET_STATUS, GroupReport, HoldQuery, HoldReport, HoldTicket, Revision
 from fedbandit.server.http import Respond, Response
 
+PREPARATION_SLICE_S = 0.01
+PREPARATION_PAUSE_S = 0.002
+"""A round of group commit takes several turns of the event loop."""
+
 
 class _GroupKey(msgspec.Struct, frozen=True, array_like=True, gc=False):
     audience: Audience
     known: KnownSections
     """Without what differs between stores and decides no notice."""
+    confirmation_revision: int
+    """If it rises, the holds end, because only a new request confirms the catalogue again."""
 
 
 def get_revision(state: CoordinatorState) -> Revision:
@@ -35,14 +41,15 @@ def get_revision(state: CoordinatorState) -> Revision:
 
 def issue_ticket(state: CoordinatorState, request: StoreRequest) -> Response | None:
     """Return None if the download must be answered now."""
-    if (duration_s := store_api.get_hold_duration_s(state, request)) <= request.held_s:
+    if request.has_waited or (duration_s := store_api.get_hold_duration_s(state, request)) <= request.held_s:
         return None
     assert request.known is not None
     account = state.accounts[request.store_id]
     known = msgspec.structs.replace(
         request.known, estimates_tag=b"", awaits_estimates=False, witness=None, notice_witness=None
     )
-    group = _GroupKey(Audience(account.segment, account.is_holdout), known)
+    audience = Audience(account.segment, account.is_holdout)
+    group = _GroupKey(audience, known, state.get_confirmation_revision(*audience))
     estimates_tag = store_api.get_model(state, account, known).tag
     ticket = HoldTicket(get_revision(state), encode_message(group), estimates_tag, duration_s)
     return Response(TICKET_STATUS, encode_message(ticket))
@@ -56,8 +63,22 @@ def build_report(state: CoordinatorState, query: HoldQuery, waited_s: float, wit
     return HoldReport(get_revision(state), waited_s, groups, changed_ids)
 
 
+async def prepare_sections(get_state: Callable[[], CoordinatorState], groups: Iterable[bytes]) -> None:
+    """Fill the caches that `build_report` uses. A segment takes milliseconds, so other work runs in between."""
+    slice_end_s = time.monotonic() + PREPARATION_SLICE_S
+    for group in groups:
+        key = decode_message(group, _GroupKey)
+        if key.audience.segment in (state := get_state()).segments:  # A ticket can be of an earlier epoch.
+            store_api.build_notice(state, key.audience, key.known)
+        if time.monotonic() > slice_end_s:
+            await asyncio.sleep(PREPARATION_PAUSE_S)
+            slice_end_s = time.monotonic() + PREPARATION_SLICE_S
+    store_api.resize_section_cache(get_state())
+
+
 def _report_group(state: CoordinatorState, group: _GroupKey, witness_key: bytes) -> GroupReport:
-    if store_api.is_hold_valid(state, group.audience, group.known):
+    is_confirmed = group.confirmation_revision == state.get_confirmation_revision(*group.audience)
+    if is_confirmed and store_api.is_hold_valid(state, group.audience, group.known):
         return GroupReport(store_api.get_model(state, group.audience, group.known).tag)
     notice = store_api.build_notice(state, group.audience, group.known, witness_key)
     return GroupReport(b"", True, None if notice is None else encode_message(notice)[: -len(encode_message(0.0))])
@@ -90,8 +111,14 @@ class HoldReporter:
                 await asyncio.sleep(ROUND_INTERVAL_S)
             queries, self._queries = self._queries, []
             self._has_queries.clear()
+            prepared_revision = None
+            if self._find_refusal() is None:
+                prepared_revision = self._machine.state.catalogue_revision
+                groups = {group for query, _, _ in queries for group in query.groups}
+                await prepare_sections(lambda: self._machine.state, groups)
             for query, respond, arrival_s in queries:
-                callback = functools.partial(self._send_report, query, respond, time.monotonic() - arrival_s)
+                waited_s = time.monotonic() - arrival_s
+                callback = functools.partial(self._send_report, query, respond, arrival_s, waited_s, prepared_revision)
                 self._group_commit.enqueue(None, callback)
 
     def _may_wait(self) -> bool:
@@ -100,9 +127,20 @@ class HoldReporter:
         revision = get_revision(self._machine.state)
         return all(query.may_wait and query.revision == revision for query, _, _ in self._queries)
 
-    def _send_report(self, query: HoldQuery, respond: Respond, waited_s: float, is_confirmed: bool) -> None:
+    def _send_report(
+        self,
+        query: HoldQuery,
+        respond: Respond,
+        arrival_s: float,
+        waited_s: float,
+        prepared_revision: int | None,
+        is_confirmed: bool,
+    ) -> None:
         if (refusal := self._find_refusal()) is not None or not is_confirmed:
             respond(refusal or store_api.UNAVAILABLE_RESPONSE)
+        elif query.may_wait and self._machine.state.catalogue_revision != prepared_revision:  # At most once.
+            self._queries.append((msgspec.structs.replace(query, may_wait=False), respond, arrival_s))
+            self._has_queries.set()
         else:
             report = build_report(self._machine.state, query, waited_s, self._witness_key)
             respond(Response(TICKET_STATUS, encode_message(report)))

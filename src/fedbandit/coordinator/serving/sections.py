@@ -8,7 +8,7 @@ Invariants:
 
 import zlib
 from collections import OrderedDict
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -22,10 +22,12 @@ from fedbandit.protocol.catalogue_formats import (
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.offer_state import apply_offer_state, encode_offer_state
-from fedbandit.protocol.patches import compute_patch
+from fedbandit.protocol.patches import compute_patch, decode_changed_offers
 from fedbandit.protocol.view import KnownSections, PatchPart, Section
 
 MAX_CACHE_BYTES = 32 * 1024 * 1024
+COPIES_PER_CATALOGUE = 4
+"""The current one and its predecessor, each in two formats."""
 ENTRY_OVERHEAD_BYTES = 400
 MAX_HELD_RECALL_BYTES = 600
 """Of sections. With the rest of the reply and its headers, a recall to a held download stays below 1 kB."""
@@ -50,12 +52,16 @@ class _ModelHeader(msgspec.Struct, array_like=True):
 
 
 class SectionCache:
-    """Evicts the least recently used entries beyond `max_bytes`."""
+    """Evicts the least recently used entries beyond `max_bytes` and the space for the current catalogues."""
 
     def __init__(self, max_bytes: int = MAX_CACHE_BYTES) -> None:
         self._max_bytes = max_bytes
-        self._byte_count = 0
+        self._byte_count = self._reserved_bytes = 0
         self._sections: OrderedDict[Hashable, Section] = OrderedDict()
+
+    def fit_catalogues(self, catalogues: Iterable[Section]) -> None:
+        """Every report reads all current `catalogues` in turn, so with less space, each would evict the next."""
+        self._reserved_bytes = COPIES_PER_CATALOGUE * sum({each.tag: len(each.encoded) for each in catalogues}.values())
 
     def convert_catalogue(self, catalogue: Section, known: KnownSections) -> Section:
         """Return `catalogue` in the store's format, and retain it as a base for later patches."""
@@ -127,8 +133,9 @@ class SectionCache:
     def _withholds_offers(self, base: Section, catalogue: Section) -> bool:
         key = ("withholds", base.tag, catalogue.tag)
         if (result := self._find_section(key)) is None:
-            old, state = decode_catalogue(base.encoded), self._encode_offer_state(catalogue, is_by_number=True)
-            result = self._add_bytes(key, bytes([apply_offer_state(old, zlib.decompress(state.encoded)) != old]))
+            old, new = decode_changed_offers(base.encoded, catalogue.encoded)
+            allowed = apply_offer_state(old, encode_offer_state(new, is_by_number=True))
+            result = self._add_bytes(key, bytes([allowed != old]))
         return any(result.encoded)
 
     def _encode_offer_state(self, catalogue: Section, *, is_by_number: bool) -> Section:
@@ -148,7 +155,7 @@ class SectionCache:
     def _add_section(self, key: Hashable, section: Section) -> Section:
         self._sections[key] = section
         self._byte_count += len(section.encoded) + ENTRY_OVERHEAD_BYTES
-        while self._byte_count > self._max_bytes:
+        while self._byte_count > self._max_bytes + self._reserved_bytes:
             self._byte_count -= len(self._sections.popitem(last=False)[1].encoded) + ENTRY_OVERHEAD_BYTES
         return section
 

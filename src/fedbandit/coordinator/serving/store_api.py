@@ -63,6 +63,8 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
     """Only a download states it."""
     own_budget: OwnBudget | None = None
     """The same."""
+    has_waited: bool = False
+    """Whether the ingress has held it with a ticket. Its store may have abandoned it, and sent newer requests."""
 
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
@@ -262,6 +264,10 @@ def _build_acknowledgement(grant: RetainedGrant) -> messages.Acknowledgement:
 def get_catalogue(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> Section:
     """Return the store's catalogue, in a format that it decodes."""
     return _section_cache.convert_catalogue(state.get_segment_catalogue(audience.segment, audience.is_holdout), known)
+
+
+def resize_section_cache(state: CoordinatorState) -> None:
+    _section_cache.fit_catalogues(state.store_catalogues.values())
 
 
 def get_model(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> Section:

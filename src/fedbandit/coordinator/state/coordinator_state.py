@@ -395,9 +395,13 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             return None
         if contact.catalogue_tag and contact.tag_revision < self.catalogue_revision:
             account = self.accounts[store_id]
-            revision = max(self.segment_revisions.get(account.segment, 0), account.is_holdout * self.holdout_revision)
+            revision = self.get_confirmation_revision(account.segment, account.is_holdout)
             return b"" if contact.tag_revision < revision else contact.catalogue_tag
         return contact.catalogue_tag
+
+    def get_confirmation_revision(self, segment_name: str, is_holdout: bool) -> int:
+        """Return the `catalogue_revision` of the last change that cleared these stores' confirmations."""
+        return max(self.segment_revisions.get(segment_name, 0), is_holdout * self.holdout_revision)
 
     def has_reported_exhaustion(self, store_id: str) -> bool:
         contact = self.contacts.get(store_id)
