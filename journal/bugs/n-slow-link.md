@@ -26,3 +26,22 @@
 
 That storm overloads the relay, and its figures include the hedges that follow. Every chain has storms and few have such a link,
 so the relay is off by default.
+
+## A configurable timeout, and an attempt to delete the relay
+
+`handshake_timeout_s` replaces the switch. granian's timeout is still fixed, so any other value than 10 needs another TLS server.
+The plan was to delete the relay, on the guess that its Unix socket and second HTTP hop were the cost. An HTTPS server on the event loop
+(uvloop's TLS, h11, 180 lines) passed all tests of the ingress, and was no faster. Exchanges per core-second, alternating runs on a loaded host:
+
+| Stores a second | granian | The relay | The server on the event loop |
+|---|---|---|---|
+| 150 | 367-397 | 262-283 | 264-285 |
+| 333, without hedges | 589-606 | 363-377 | 343-368 |
+| 500 | 609-720 | 227-354 | 154-242 |
+| 1,000 | not run | 322-564 | 264-366 |
+
+It saved two descriptors per connection, and lost up to half of the capacity in an overload, so it was dropped and the relay stays.
+What both share is TLS in Python. httptools instead of h11 was not tried, because it would not make that server fit to be the default.
+`TCP_DEFER_ACCEPT` would pass the test, whose client is silent, but not help a real link: the round trip follows the ClientHello.
+
+The default therefore stays at 10 s. With gateways, one of them can have the longer timeout, and a slow store's failover finds it.
