@@ -67,6 +67,16 @@ def test_day_under_a_wrong_clock_lists_the_offers_that_were_served():
     assert list_days(chain) == [tuple(select_day(day).values()) for day in range(3)]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a row that has moved back lies before its slot, so it has no trust")
+def test_evidence_from_under_a_wrong_clock_counts_after_the_correction():
+    chain = Chain(99)
+    skip_days(chain, 10)
+    chain.run_day()
+    correct_time(chain, -10 * DAY_S)
+    chain.run_estimator()
+    assert chain.get_estimates()["tea"].rate == pytest.approx(0.3, rel=0.1)
+
+
 def test_step_back_keeps_the_rate_of_an_ended_offer_whose_rows_were_evicted():
     """Tea is the first offer of the period, and leaves it. A period from release 0.3.0 can span months."""
     hour_s = [get_day_start_s(0) + 3_600 * hour for hour in range(24)]
