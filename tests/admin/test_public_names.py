@@ -6,6 +6,7 @@ import socket
 import socketserver
 import threading
 
+from fedbandit.cli.replica_options import MAX_PUBLIC_NAME_COUNT
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.replication.certificates import read_bundle
@@ -57,6 +58,18 @@ def test_store_connects_through_a_public_name_and_keeps_its_url(tmp_path):
         path.write_text(path.read_text().replace("127.0.0.1", "[abc]"))
         chain.run_command("stores", "write-configs")
         assert read_urls(chain, "001") == read_urls(chain, "002") == chain.admin.config.replica_urls
+
+
+def test_replica_serves_with_the_most_public_names_and_more_are_refused(tmp_path):
+    names = [f"{index:061}" + f".{'a' * 63}" * 3 for index in range(MAX_PUBLIC_NAME_COUNT + 1)]
+    with run_chain(tmp_path / "chain") as chain:
+        assert "the limit is" in chain.run_command("certificates", "set-public-names", *names, exit_code=1)
+        options = (f"--public-name={name}" for name in names)
+        assert "the limit is" in chain.run_command("init", tmp_path / "other", *options, exit_code=1)
+        chain.run_command("certificates", "set-public-names", *names[1:])
+        chain.restart_replicas([0])
+        with chain.open_store("001") as store:
+            upload_increments(store)
 
 
 def test_every_replica_gets_the_public_names_of_init_but_no_peer_certificate_does(tmp_path):

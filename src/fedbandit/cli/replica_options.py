@@ -13,8 +13,16 @@ Command = TypeVar("Command", bound=Callable[..., Any])
 
 DEFAULT_REPLICA_COUNT = 3
 MAX_HOST_NAME_LENGTH = 253
+MAX_PUBLIC_NAME_COUNT = 100
+"""With 5,000, the certificate was too large for the TLS server, and the replica did not start."""
 _HOST_NAME = re.compile(r"([a-z0-9][a-z0-9_-]{0,62}\.)*(?![0-9]+\Z|0x[0-9a-f]*\Z)[a-z0-9][a-z0-9_-]{0,62}")
 """A resolver reads a name whose last label is a number as an IPv4 address."""
+
+
+def check_public_names(_context: click.Context, _parameter: click.Parameter, names: tuple[str, ...]) -> tuple[str, ...]:
+    if len(names) > MAX_PUBLIC_NAME_COUNT:
+        raise InputError(f"{len(names):,} public names were given, and the limit is {MAX_PUBLIC_NAME_COUNT}")
+    return names
 
 
 def parse_host(text: str) -> str:

@@ -13,7 +13,7 @@ from fedbandit.admin.operator_records import TOKENS_FILE_NAME
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import LINK_FILE_NAME
 from fedbandit.cli.admin_options import create_config_option, find_admin_config, session_option
-from fedbandit.cli.replica_options import parse_host
+from fedbandit.cli.replica_options import check_public_names, parse_host
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 
@@ -77,7 +77,7 @@ def renew_certificates(service: _Service) -> None:
 
 
 @command.command("set-public-names")
-@click.argument("names", metavar="[NAME]...", nargs=-1, type=parse_host)
+@click.argument("names", metavar="[NAME]...", nargs=-1, type=parse_host, callback=check_public_names)
 @session_option
 def set_public_names(names: tuple[str, ...], session: AdminSession) -> None:
     """Issue certificates that also have these names or IP addresses, such as a load balancer's.

@@ -12,7 +12,7 @@ from fedbandit.admin.deployment import (
 )
 from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME, convert_to_budget
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
-from fedbandit.cli.replica_options import add_replica_options, choose_replica_count, parse_host
+from fedbandit.cli.replica_options import add_replica_options, check_public_names, choose_replica_count, parse_host
 from fedbandit.coordinator.admin.formatting import format_budget
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
@@ -37,6 +37,7 @@ _RENEWAL_ADVICE = (
     "public_names",
     multiple=True,
     type=parse_host,
+    callback=check_public_names,
     metavar="HOST",
     help="A further name or IP address in the certificates, such as a load balancer's. Repeat it for each.",
 )
