@@ -37,7 +37,8 @@ An independent tester (a model) traced the violations that all checkers found in
 | The original uploaded under a grant of the lost epoch, before any reply of the new one | The stated limit. The checkers leave out what a later epoch than that grant's gave to a copy |
 | Two increments with one sequence number had an equal row, or a repeated grant's ledger showed a copy's resend | Errors of two checkers |
 
-All checkers then passed 240 histories.
+All checkers then passed 240 histories. With link faults and crashes, 2 of 123 more failed P1: a store had missed an acknowledgement, and after the restore
+its upload was refused as `conflict`. To the store that increment was never saved, so the checkers excuse it unless it was sent as a resend. 240 of those then passed.
 
 **An interrupted import** had recorded its tokens, so its repetition confirmed no store, and kept the files of a lost enrolment. `tokens.sqlite` now
 lists the tokens that no file has held. A store with only such tokens is confirmed before its first file is written. The same list names the stores that an interrupted rotation has not reached.

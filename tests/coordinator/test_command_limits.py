@@ -157,6 +157,18 @@ def test_report_of_a_copy_logs_only_the_stores_to_which_it_adds_something():
     assert not needs_report(coordinator.state, "replica-1", settings)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parts of two replicas' reports could interleave")
+def test_report_of_a_copy_that_changes_every_store_is_logged_in_parts(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_STORES_PER_CHANGE", 2)
+    coordinator = InMemoryCoordinator()
+    backup = coordinator.create_backup()
+    for store_id in "abc":
+        coordinator.apply_change(changes.SetExcluded(store_id, True))
+    settings = capture_settings(coordinator.state)
+    coordinator.restore_backup(backup)
+    assert len(report_copy(coordinator, settings)[-1].settings.accounts) <= limits.MAX_STORES_PER_CHANGE
+
+
 def test_report_keeps_a_past_segment_that_only_the_copy_has():
     coordinator = InMemoryCoordinator()
     backup = coordinator.create_backup()

@@ -8,7 +8,8 @@ import math
 from collections.abc import Iterator
 
 from fedbandit.protocol.increment import compute_digest
-from fedbandit.protocol.messages import Grant, ReserveRequest, UploadRequest
+from fedbandit.protocol.messages import RESEND_PATH, Grant, ReserveRequest, UploadRequest
+from fedbandit.protocol.refusals import RefusalCode
 from fedbandit.protocol.view import ViewVersion
 from tests.faults import events
 from tests.faults.history import Exchange, History, ProcessRecord, SealedIncrement, group_by
@@ -59,7 +60,7 @@ class Copies:
         holders = {
             lineage for lineage in lineages if sealed.digest in self._list_first_requests(lineage, UploadRequest)
         }
-        return bool(holders) and holders <= self._discarded_lineages
+        return (bool(holders) and holders <= self._discarded_lineages) or self._is_refused_while_pending(sealed)
 
     def has_restore_and_copy(self, store_id: str, time_s: float) -> bool:
         """Return whether both precede `time_s`. Only then may a store be charged for grants of unknown cost."""
@@ -110,6 +111,20 @@ class Copies:
             self.is_hidden(digest, other.header.lineage) or self.is_hidden(other.reply.digest, grant.header.lineage)
             for other, *_ in self._grants.values()
             if (other.store_id, other.reply.sequence) == (grant.store_id, grant.reply.sequence) and other is not grant
+        )
+
+    def _is_refused_while_pending(self, sealed: SealedIncrement) -> bool:
+        """Return whether its store missed the acknowledgement, and was then told that a copy has taken its number."""
+        exchanges = [
+            each
+            for lineage in self.get_lineages(sealed.increment.store_id)
+            for each in self._exchanges.get(lineage, [])
+            if isinstance(each.request, ReserveRequest) and each.request.digest == sealed.digest
+        ] + sealed.uploads
+        return (
+            self.is_sequence_contested(sealed.digest)
+            and any(each.refusal_code is RefusalCode.CONFLICT for each in exchanges)
+            and all(each.sent.path != RESEND_PATH for each in exchanges)
         )
 
     def _is_hidden_from_charges(self, digest: bytes, lineage: str) -> bool:

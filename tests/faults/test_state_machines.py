@@ -12,7 +12,7 @@ from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
 
 from fedbandit.client.budget.accountant import Accountant
 from fedbandit.coordinator.state import uploads
-from fedbandit.protocol.messages import RESERVE_PATH
+from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
 from tests.faults import chain, events
 from tests.faults.checkers import find_violations
 from tests.faults.in_process import Delivery, SimulatedStore, Simulation
@@ -320,6 +320,18 @@ def test_original_withholds_its_increment_once_its_resends_show_the_charges_of_a
     machine.simulation.restore_coordinator(backup)
     machine.start_copy(store.enrolment, snapshot, is_clone=True, is_snapshot=True)
     upload_increments(machine.stores[-1], 3)
+    machine.teardown()
+
+
+def test_increment_whose_acknowledgement_was_lost_may_be_refused_once_a_snapshot_has_its_number():
+    machine = CopiedStoreAndRestoredCoordinatorMachine()
+    store, backup = machine.get_store(0), machine.simulation.back_up_coordinator()
+    snapshot = store.copy_state()
+    upload_increments(store, 1)
+    store.run_steps([Delivery.LOST_REPLY] * 8, path=UPLOAD_PATH)
+    machine.simulation.restore_coordinator(backup)
+    machine.start_copy(store.enrolment, snapshot, is_clone=True, is_snapshot=True)
+    upload_increments(machine.stores[-1], 2)
     machine.teardown()
 
 
