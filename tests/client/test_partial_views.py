@@ -96,6 +96,17 @@ def test_recall_in_a_large_catalogue_takes_under_1_kb_and_no_model(tmp_path, mon
     assert len(list_offer_ids(store)) == 2_002 and sum(sizes) < 500
 
 
+@pytest.mark.parametrize("previous_limit_s", [None, 3_600.0])
+def test_online_store_keeps_serving_an_offer_whose_max_view_age_s_is_lowered(tmp_path, previous_limit_s):
+    store = create_store(tmp_path, Catalogue((Offer("bread", max_view_age_s=previous_limit_s),)))
+    store.link.sends_notices = True
+    store.run_for(100)
+    store.coordinator.apply_change(UpsertOffers((Offer("bread", max_view_age_s=60.0),)))
+    for _ in range(20):
+        store.run_for(5)
+        assert list_offer_ids(store) == {"bread"}
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_store_converges_through_lost_replies_changes_and_evictions(tmp_path, monkeypatch, seed):
     source, store = random.Random(seed), create_store(tmp_path)

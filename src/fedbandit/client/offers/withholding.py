@@ -61,7 +61,13 @@ def _restrict_offer(offer: Offer, latest: Offer | None) -> Offer:
 
 
 def is_restriction(catalogue: Catalogue, latest: Catalogue) -> bool:
-    """Return whether `latest` differs from `catalogue` only by withholding offers."""
+    """Return whether `latest` differs from `catalogue` only by pausing offers or shortening their periods.
+
+    A lower `max_view_age_s` is no such change: it asks for a newer view, without which the offer would be withheld.
+    """
+    limits_s = {offer.offer_id: offer.max_view_age_s for offer in catalogue.offers}
+    if any(offer.max_view_age_s != limits_s.get(offer.offer_id) for offer in latest.offers if not offer.is_paused):
+        return False
     restricted, expected = (
         replace(each, offers=tuple(offer for offer in each.offers if not offer.is_paused))
         for each in (restrict_catalogue(catalogue, latest), latest)
