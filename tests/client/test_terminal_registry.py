@@ -189,6 +189,18 @@ def test_terminal_that_returns_just_before_the_seal_has_time_for_its_backlog(tmp
     assert list_values(store) == [[(4, 4)]]
 
 
+def test_increment_that_falls_due_while_its_terminal_is_off_for_the_night_is_sealed_in_the_morning(tmp_path):
+    store, registry, decisions = serve_before_long_silence(tmp_path)
+    store.skip_time(DAY_S)
+    store.skip_time(DAY_S / 2)
+    assert store.status.unreleased_decision_count == 4
+    registry.record_contact("terminal")
+    store.client.record_outcome(decisions[0].decision_id, True)
+    registry.remove_terminal("terminal")
+    store.skip_time(2 * CATCH_UP_DURATION_S)
+    assert list_values(store) == [[(4, 1)]]
+
+
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_terminal_that_never_returns_costs_one_increment(tmp_path, has_restart):
     store, registry, _ = serve_before_long_silence(tmp_path)
@@ -196,7 +208,7 @@ def test_terminal_that_never_returns_costs_one_increment(tmp_path, has_restart):
         registry.save_ids()
         store.client.close()
         store, _ = open_store(store.coordinator, tmp_path)
-    store.skip_time(DAY_S)
+    store.skip_time(2 * DAY_S)
     store.run_for(30)
     assert (list_values(store), store.status.unreleased_decision_count) == ([], 0)
     store.serve_customers(4)

@@ -1,5 +1,5 @@
 """Which terminals may hold reports that the agent lacks. An increment is sealed only once they could deliver them.
-If one is still missing after the longest hold, the increment is discarded.
+One that is silent after the longest hold is missing. If it still is at the seal, the increment is discarded.
 
 Invariant: both depend only on when terminals refresh their rankings, which they do every second, and never on
 their reports. The coordinator sees the time of a seal.

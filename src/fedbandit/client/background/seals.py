@@ -7,6 +7,10 @@ from fedbandit.client.background.components import Components
 from fedbandit.client.budget.sealing import build_increment
 from fedbandit.client.decisions.shared_decisions import SharedDecision, sum_evidence
 from fedbandit.learning.store.planner import Seal
+from fedbandit.protocol.clock import DAY_S
+
+MAX_MISSING_TERMINAL_WAIT_S = 2 * DAY_S
+"""For terminals that are off for a night or a Sunday. A seal also waits at most one outcome window for them."""
 
 
 def advance_plan(store: Components, committer: Committer, now_s: float) -> bool:
@@ -19,6 +23,8 @@ def advance_plan(store: Components, committer: Committer, now_s: float) -> bool:
         is_incomplete = terminals.has_missing_terminals()  # A terminal can return just after the lag is read.
         lag_s = terminals.get_report_lag_s() * store.timeline.clock.scale
         is_incomplete |= terminals.has_missing_terminals()
+    if is_incomplete:
+        lag_s += min(store.decider.max_window_s, MAX_MISSING_TERMINAL_WAIT_S)
     planned_seal = store.decider.advance_plan(now_s, earliest_seal_s, can_save=can_save, report_lag_s=lag_s)
     if planned_seal is None or now_s < earliest_seal_s or is_incomplete:
         return False
