@@ -270,6 +270,16 @@ def test_failing_fit_of_a_day_stops_no_model_and_is_repeated(monkeypatch, caplog
     assert chain.get_estimates(campaign=1)["tea"].rank == 1
 
 
+@pytest.mark.parametrize("fields", [{"is_paused": True}, {"end_s": 1.0}])
+def test_gain_stays_on_the_page_when_no_offer_is_active(fields):
+    chain = Chain(9)
+    chain.run_day()
+    expected = chain.get_gains()[0].leading_value, chain.get_gains()[0].uniform_value
+    chain.apply_change(changes.UpsertOffers(tuple(Offer(offer_id, **fields) for offer_id in RATES)))
+    chain.wait_days(3)
+    assert asyncio.run(dashboard.describe_campaign(chain.state, ResultsQuery(segment="")))["gain"][:2] == expected
+
+
 def test_last_campaign_stays_on_show_until_the_next_begins():
     chain = run_campaign()
     chain.apply_change(changes.UpsertOffers((Offer("jam"),), retires_others=True))
