@@ -14,7 +14,7 @@ import numpy as np
 
 from experiments.comparison import compare_variants, create_parser, measure_regret
 from fedbandit.learning import constants, estimator
-from fedbandit.learning.demand import panel, value
+from fedbandit.learning.demand import value
 from fedbandit.learning.estimation import cycles, smoother, structure
 from fedbandit.simulation.learners.federated import FederatedLearner
 
@@ -27,10 +27,10 @@ def patch_result(module, name: str, transform):
     return mock.patch.object(module, name, lambda *arguments: transform(function(*arguments)))
 
 
-def patch_need(*field_names: str):
-    """Return a patch that sets the fields `field_names` of the need for information to 0."""
+def patch_check_rate(index: int):
+    """Return a patch that sets the monitoring rate (0) or the suspicion rate (1) to 0."""
     return patch_result(
-        panel, "compute_need", lambda need: need._replace(**{name: 0 * getattr(need, name) for name in field_names})
+        value, "compute_check_rates", lambda rates: [each * (i != index) for i, each in enumerate(rates)]
     )
 
 
@@ -45,12 +45,12 @@ PATCH_FACTORIES = {
     # The chain's jumps and shocks. A store keeps its own jump hazard.
     "jumps": lambda: [patch_result(smoother, "infer_steps", lambda steps: steps._make(0 * each for each in steps))],
     # The survey's demand still carries the monitoring.
-    "survey": lambda: [patch_need("structure_deficit")],
+    "survey": lambda: [patch_result(value, "compute_structure_deficit", np.zeros_like)],
     # The first panel of the launch remains, because it measures the stores' traffic.
-    "probes": lambda: [patch_need("deficit", "suspicion_rate")],
-    "niche-search": lambda: [patch_result(value, "_compute_niche_deficit", np.zeros_like)],
+    "probes": lambda: [patch_result(value, "compute_mean_deficit", np.zeros_like), patch_check_rate(1)],
+    "niche-search": lambda: [patch_result(value, "compute_niche_deficit", np.zeros_like)],
     "outage-check": lambda: [mock.patch.object(constants, "STORE", constants.STORE._replace(outage_rise_s=0.0))],
-    "monitoring": lambda: [patch_need("monitoring_rate")],
+    "monitoring": lambda: [patch_check_rate(0)],
     # A store's level still shifts where the view's path has a step of all offers.
     "level-shift": lambda: [
         patch_result(

@@ -42,18 +42,20 @@ class PoolingCoordinator(CoordinatorModel):
         with mock.patch.object(estimator, "plan_request", self.plan_pooled_request):
             super().update_models(now_s)
 
-    def plan_pooled_request(self, fit, rows, chain, noise_variance_factor):
+    def plan_pooled_request(self, fit, chain, noise_variance_factor):
         """Find the probes whose cohorts have as many members as their length assumes."""
         # The planner reads the stores' traffic only from rows that name a store.
+        rows = fit.prepared.rows
         any_store = np.arange(len(rows.stores)) % chain.store_count
         rows = rows._replace(stores=np.where(rows.stores < 0, any_store, rows.stores))
-        single = plan_request(fit, rows, chain, noise_variance_factor)
+        fit = replace(fit, prepared=fit.prepared._replace(rows=rows))
+        single = plan_request(fit, chain, noise_variance_factor)
         age_s = chain.now_s - rows.times_s.min(initial=chain.now_s)
         deadline_s = float(np.clip(DEADLINE_AGE_SHARE * age_s, *DEADLINE_RANGE_S))
         segment_share = 1.0 if self.is_spanning else ((chain.segment_store_counts / chain.store_count) ** 2).sum()
         member_count = INITIAL_MEMBER_COUNT
         for _ in range(4):
-            pooled = plan_request(fit, rows, chain, STORE_NOISE_SHARE + COHORT_NOISE_DRAW_COUNT / member_count)
+            pooled = plan_request(fit, chain, STORE_NOISE_SHARE + COHORT_NOISE_DRAW_COUNT / member_count)
             probes = pooled.demands[0]
             run_rate = probes.panel_probability * chain.store_count * probes.slot_run_count / 2**probes.slot_exponent
             offer_share = (probes.weight**2).sum() / (probes.weight.sum() ** 2 + 1e-12)
@@ -64,7 +66,9 @@ class PoolingCoordinator(CoordinatorModel):
         # The length of its slot tells a survey's increment from a probe's.
         survey = single.demands[1]
         self.survey_exponent = survey.slot_exponent + (survey.slot_exponent == probes.slot_exponent)
-        return pooled._replace(demands=(probes, replace(survey, slot_exponent=self.survey_exponent)))
+        return pooled._replace(
+            demands=(probes, replace(survey, slot_exponent=self.survey_exponent), *single.demands[2:])
+        )
 
     def merge_rows(self, rows, now_s):
         is_single = (rows["slot_id"] & -rows["slot_id"] == 2**self.survey_exponent) | (not self.deadline_s)

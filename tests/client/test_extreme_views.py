@@ -29,7 +29,7 @@ def draw_rows(min_count, max_count, *values):
 priors = st.fixed_dictionaries(
     {
         "time_s": st.sampled_from([0.0, 1.8e9, 1e11]),
-        "epoch_start_s": st.sampled_from([[0, 0], [1.8e9, 1.8e9 + 20], [1e11, 1e11]]).map(np.array),
+        "bin_start_s": st.sampled_from([[0, 0], [1.8e9, 1.8e9 + 20], [1e11, 1e11]]).map(np.array),
         "log_path": draw_rows(2, 2, -11.0, -2.0, 0.5),
         "mean_variance": draw_columns(1e-5, 10.0),
         "store_variance": draw_columns(1e-5, 10.0),

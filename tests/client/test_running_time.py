@@ -254,7 +254,7 @@ def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability, step
     prior = replace(
         create_default_prior(ones, np.nan * ones, 1.0),
         outlier_probability=outlier_probability * ones,
-        epoch_start_s=np.array([0.0, 0.5]),
+        bin_start_s=np.array([0.0, 0.5]),
         log_path=np.array([[-3.0, -3.0, -3.0], [-3.0 - step, -3.0, -3.0 + step]]),
     )
     traces = []

@@ -7,7 +7,7 @@ from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.store.sharing import split_cost
 from fedbandit.learning.view import demand as lottery
 from fedbandit.learning.view import model as codec
-from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_EPOCH_COUNT, MAX_FACTOR_COUNT, Prior
+from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_FACTOR_COUNT, MAX_TIME_BIN_COUNT, Prior
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -73,11 +73,11 @@ def draw_extreme_model(rng, offer_count, now_s):
     def draw_variances():
         return draw_values(0.0, 0.05, 1e9, offer_count)
 
-    epoch_count, factor_count = rng.integers(1, MAX_EPOCH_COUNT + 1), rng.integers(MAX_FACTOR_COUNT + 1)
+    bin_count, factor_count = rng.integers(1, MAX_TIME_BIN_COUNT + 1), rng.integers(MAX_FACTOR_COUNT + 1)
     prior = Prior(
         time_s=draw_values(0.0, now_s, 1e11),
-        epoch_start_s=np.sort(now_s - rng.lognormal(6, 3, epoch_count).clip(max=now_s)),
-        log_path=draw_values(-1e9, -3.0, 1e9, epoch_count, offer_count),
+        bin_start_s=np.sort(now_s - rng.lognormal(6, 3, bin_count).clip(max=now_s)),
+        log_path=draw_values(-1e9, -3.0, 1e9, bin_count, offer_count),
         mean_variance=draw_variances(),
         pending_variance=draw_variances(),
         store_variance=draw_variances(),

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from fedbandit.learning.estimation.trust import compute_trust
-from fedbandit.learning.estimator import estimate_models, summarize_ended_offers, summarize_estimate
+from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.learning.past_rates import summarize_past_rates
 from fedbandit.learning.view import demand as lottery
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.samples import START_S, create_catalogue, describe_chain, draw_evidence
@@ -90,9 +91,8 @@ def test_end_of_an_offer_with_few_rows_does_not_move_its_rate(rng, later_factor)
     before = summarize_estimate(estimate_models(table, chain, None), chain)
     later = draw_single_runs(chain, later_factor * rates, ROLLOUT_S, rng)
     table = np.concatenate([table, later[later["offer_number"] > 2]])
-    after = summarize_ended_offers(table, replace(chain, now_s=ROLLOUT_S), chain.catalogue.offers[1:3])
-    assert after.numbers.tolist() == [1, 2]
-    assert after.rate == pytest.approx(before.rate[:, 1:3], rel=0.02)
+    after = summarize_past_rates(table, replace(chain, now_s=ROLLOUT_S), np.tile([START_S, PILOT_S], (20, 1)))
+    assert after.rate[:, 1:3] == pytest.approx(before.rate[:, 1:3], rel=0.02)
 
 
 @pytest.mark.parametrize("wait_s", [-1.0, -2.0, -50 * DAY_S])
@@ -179,6 +179,7 @@ def test_changes_of_eligibility_do_not_move_a_rate(rng, stocked_shares, decision
 def test_offer_that_was_never_eligible_is_measured_again_but_not_at_once(rng):
     def count_daily_runs(now_s):
         demands = estimate_models(table, replace(chain, now_s=now_s), None).request.demands
+        demands = [each for each in demands if each.weight.any()]
         assert all(each.run_length[0] < 2 * each.run_length[1:].max() for each in demands)
         shares = [each.slot_run_count * each.weight[0] / each.weight.sum() for each in demands]
         panels = [300 * each.panel_probability * DAY_S / 2**each.slot_exponent for each in demands]
@@ -199,10 +200,7 @@ def test_short_runs_before_a_stock_out_keep_their_rate():
     assert ratios == pytest.approx([1] * 8, abs=0.45)
 
 
-@pytest.mark.parametrize(
-    "stocked_share",
-    [1, pytest.param(0, marks=pytest.mark.xfail(raises=AssertionError, reason="few short runs hide a stock-out"))],
-)
+@pytest.mark.parametrize("stocked_share", [1, 0])
 def test_stock_out_after_the_first_runs_of_a_launch_keeps_the_rate(stocked_share):
     """20 stores finish a run of 10 decisions per offer, and then 40 others do, with or without the first offer."""
     chain, ratios = describe_chain(60, 4, START_S + 3 * HOUR_S), []

@@ -146,7 +146,10 @@ def test_delays_are_recovered_from_increments_that_waited_differently(rng, media
     chain = describe_chain(1500, OFFER_COUNT, START_S + 9 * DAY_S, outcome_window_s=2 * DAY_S)
     rates = draw_rates(rng, 1500) * distribution.cdf(wait_s)[:, None]
     estimate = estimate_models(draw_evidence(chain, rates, START_S + HOUR_S, rng, wait_s=wait_s), chain, None)
-    assert estimate.fit.reported_shares[0, delay.get_delay_bins(median_delay_s)] == pytest.approx(0.5, abs=0.15)
+    prior = estimate.models[0].prior
+    shares = delay.compute_mean_share(median_delay_s, 2 * DAY_S, prior.delay_median_share, prior.delay_shape)
+    # A view's curve refers to the redemptions within the window.
+    assert shares * distribution.cdf(2 * DAY_S) == pytest.approx(0.5, abs=0.15)
     assert estimate.models[0].prior.mean_rate == pytest.approx(MEAN_RATES, rel=0.25)
 
 

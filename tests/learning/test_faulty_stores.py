@@ -63,7 +63,7 @@ def test_random_faults_barely_move_the_model(honest_table, honest_estimate, seed
         honest_estimate.fit.structure.spread.mean(), rel=5 * tolerance
     )
     assert actual.request.response_s == pytest.approx(honest_estimate.request.response_s, rel=5 * tolerance)
-    assert prior.epoch_start_s[0] == expected.epoch_start_s[0]
+    assert prior.bin_start_s[0] == expected.bin_start_s[0]
 
 
 @pytest.mark.parametrize("slots", ["assigned", "current", "lowest-draw", "invented", "zero"])

@@ -8,6 +8,7 @@ from scipy import stats
 
 from fedbandit.learning import constants
 from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.learning.view.model import decode_model, encode_model
 from fedbandit.protocol.catalogue import SegmentLimit
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.samples import START_S, create_catalogue, describe_chain, draw_evidence
@@ -43,16 +44,15 @@ def test_interval_allows_any_late_share_until_rows_have_waited_for_the_window(se
     assert (final.upper[0] < 2 * RATES).all()
 
 
-def test_survey_waits_ever_longer_until_it_has_seen_the_whole_window():
-    def get_demands(waits_s, age_s):
-        table = draw_panels(waits_s, np.ones_like, np.random.default_rng(0))
-        return estimate_models(table, replace(CHAIN, now_s=START_S + age_s), None).request.demands
-
-    for age_s, expected_wait_s in ((8 * HOUR_S, 4 * HOUR_S), (5 * DAY_S, WINDOW_S)):
-        probes, survey = get_demands((60, 600), age_s)
-        assert survey.wait_s == pytest.approx(expected_wait_s, rel=0.01) and probes.wait_s.max() < HOUR_S
-        assert survey.panel_probability * STORE_COUNT > constants.MIN_PANEL_SIZE / 2
-    assert all(each.wait_s.max() < HOUR_S for each in get_demands((60, 600, WINDOW_S), 4 * DAY_S))
+@pytest.mark.parametrize("waits_s", [(60, 600), (60, 600, WINDOW_S)], ids=str)
+def test_one_panel_always_waits_for_the_window_and_another_as_long_as_the_campaign_has_run(waits_s):
+    table = draw_panels(waits_s, np.ones_like, np.random.default_rng(0))
+    for age_s in (8 * HOUR_S, 5 * DAY_S):
+        chain = replace(CHAIN, now_s=START_S + age_s)
+        probes, survey, *anchors = decode_model(encode_model(estimate_models(table, chain, None).models[0])).demands
+        assert max(probes.wait_s.max(), survey.wait_s.max()) < HOUR_S
+        assert WINDOW_S <= anchors[0].wait_s.min() < 1.2 * WINDOW_S and anchors[1].wait_s.min() > age_s
+        assert all(each.panel_probability * STORE_COUNT > constants.MIN_PANEL_SIZE / 2 for each in anchors)
 
 
 def test_redemptions_at_the_end_of_the_window_count():

@@ -9,6 +9,7 @@ from scipy import stats
 from fedbandit.learning.estimation.fit import fit_chain
 from fedbandit.learning.estimator import summarize_estimate
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning import late_scenarios
 from tests.learning.closed_loop import RATES, iterate_estimates
 
 
@@ -33,18 +34,20 @@ def run_nightly_imports(duration_s=66 * HOUR_S, max_step_s=HOUR_S):
     return np.array([record_ratios(each, 18 * HOUR_S) for each in runs]).transpose(1, 0, 2)
 
 
+@pytest.mark.slow
 def test_nightly_import_does_not_inflate_the_rate():
     ages_s, _, rates, _ = run_nightly_imports()
     assert np.median(rates[(ages_s > DAY_S) & (ages_s < 36 * HOUR_S)]) == pytest.approx(1, abs=0.1)
 
 
+@pytest.mark.slow
 def test_lower_limit_assumes_no_redemptions_beyond_those_of_the_longest_waits():
     """Short steps also show the estimates from the first few rows after the import."""
     _, lower, _, _ = run_nightly_imports(28 * HOUR_S, HOUR_S / 3)
     assert lower.max() < 1.2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the reported share depends on the time of day, not only on the wait")
+@pytest.mark.slow
 def test_rows_that_are_sealed_around_a_nightly_import_are_no_jump():
     _, lower, _, upper = run_nightly_imports()
     assert lower.max() < 1.2 and upper.min() > 0.8
@@ -67,7 +70,6 @@ def test_slow_offer_among_fast_ones_has_its_rate_after_four_windows(median_s):
         pytest.param(
             stats.lognorm(0.4, scale=4 * HOUR_S).cdf,
             id="after-the-first-redemptions",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="the first late redemptions narrow the interval"),
         ),
     ],
 )
@@ -97,13 +99,11 @@ def test_cold_fit_does_not_give_fast_offers_the_delay_of_slow_ones(slow_offers):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="about one cold fit in ten is still wrong by over 30%")
 def test_cold_fit_beside_a_slow_offer_is_accurate_for_every_seed():
     for seed in range(32):
         check_cold_rates_of_fast_offers([0], seed)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the rate omits redemptions that no row has waited for")
 def test_offer_with_partly_late_redemptions_has_its_rate_after_one_window():
     def get_factor(offers, decision_s, seal_s):
         return np.where((offers == 0) & (seal_s - decision_s < 9 * HOUR_S), 0.4, 1)
@@ -113,7 +113,7 @@ def test_offer_with_partly_late_redemptions_has_its_rate_after_one_window():
     assert rates == pytest.approx(1, abs=0.2)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the survey does not repeat its check for late redemptions")
+@pytest.mark.slow
 def test_delay_that_grows_within_the_same_window_is_no_fall():
     def get_factor(offers, decision_s, seal_s):
         return (offers > 0) | (decision_s < 3 * DAY_S) | (seal_s - decision_s > 4 * HOUR_S)
@@ -125,7 +125,7 @@ def test_delay_that_grows_within_the_same_window_is_no_fall():
         assert upper.min() > 0.8
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the rate is extrapolated from waits that are shorter than the delay")
+@pytest.mark.slow
 def test_delay_of_a_week_does_not_inflate_the_rate():
     def get_factor(offers, decision_s, seal_s):
         return stats.lognorm(0.5, scale=7 * DAY_S).cdf(seal_s - decision_s)
@@ -142,3 +142,12 @@ def test_offer_that_had_no_redemptions_for_days_is_measured_again():
     for rng in map(np.random.default_rng, range(2)):
         _, _, rates, _ = record_ratios(iterate_estimates(get_factor, 30.0, 16 * DAY_S, 4 * HOUR_S, rng), 15 * DAY_S)
         assert rates == pytest.approx(1, abs=0.2)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", late_scenarios.SCENARIOS)
+def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
+    runs = [late_scenarios.record_ratios(name, seed) for seed in (100, 101)]
+    assert np.mean([late_scenarios.compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs]) >= 0.9
+    for _, lower, rates, upper in runs:
+        assert rates[-1, 0] == pytest.approx(1, abs=0.35) and upper[-1, 0] < 4 * lower[-1, 0]

@@ -52,7 +52,6 @@ def test_assumed_delay_does_not_overrule_finished_evidence(rate):
     assert summarize_rates(np.full(OFFER_COUNT, rate), DAY_S, np.random.default_rng(0)).rate.max() < 0.002
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the stores' model explains missing redemptions by a long delay")
 def test_assumed_delay_does_not_overrule_finished_evidence_in_the_stores_model():
     chain = describe_chain(STORE_COUNT, OFFER_COUNT, START_S + 3 * HOUR_S, outcome_window_s=30.0)
     rates, waits_s = np.full((STORE_COUNT, OFFER_COUNT), 0.0003), DAY_S * np.geomspace(0.7, 1.4, STORE_COUNT)

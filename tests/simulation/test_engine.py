@@ -27,7 +27,7 @@ def create_changing_model(campaign, time_s):
     rng, count = np.random.default_rng(int(time_s // 300)), campaign.offer_count
     prior = replace(
         create_default_prior(campaign.offer_value, np.full(count, np.nan), time_s),
-        epoch_start_s=np.array([0.0, time_s / 2]),
+        bin_start_s=np.array([0.0, time_s / 2]),
         log_path=np.log(rng.uniform(0.02, 0.08, (2, count))),
         drift_variance_per_day=0.5,
         loadings=rng.normal(0, 0.1, (2, count)),

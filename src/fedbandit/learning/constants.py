@@ -27,6 +27,7 @@ SHOCK_HAZARD_PER_DAY = 0.012  # Of a change in all offers at once.
 CYCLE_SD = 0.27  # Of an offer between hours of the day, or between days of the week.
 CYCLE_LOG_ODDS = -1.2  # The prior log odds of one more cycle.
 DELAY_WINDOW_SHARE = 0.12  # The median delay over the outcome window.
+OWN_DELAY_PROBABILITY = 0.1  # That an offer does not have the delays of its window class.
 DELAY_TAIL_DENSITY = 0.04  # The prior density of much shorter delays, over its maximum.
 VARIANCE_PRIOR_SD = 1.5  # Of the logarithm of each variance that the chain estimates.
 
@@ -110,15 +111,21 @@ ROUND_VALUE = 0.3  # Scales the regret of waiting for one more round of evidence
 CHECK_INFORMATION = 35.0  # What it takes to confirm or rule out a jump or a niche.
 MIN_COST_SHARE = 0.15  # A shared decision's least regret, over the best revenue.
 INFORMATION_GROWTH = 1.8  # The most information that a quick round asks for, over what is known.
-MAX_LATENCY_S = 60_000.0  # The delay at which evidence is worth a quarter, once a launch is over.
 SMALL_CHAIN_SIZE = 190.0  # A chain of this many stores asks for half of the evidence that its model calls for.
+LARGE_CHAIN_SIZE = 3000.0  # A chain of this many stores takes over half of the search for niches from them.
+
+# The customers' budget.
+CUSTOMER_DAYS = 5.0  # A store's customers with a key, in days of its checkouts. A customer comes about weekly.
+SPENDABLE_SHARE = 0.6  # Of those customers. The others come too rarely to fill a run.
+DEPLETION_PRICE_PER_DAY = 0.025  # What a spent customer costs later runs, over the best revenue, per day that is left.
 
 # Panels and plans.
-LAUNCH_RUN_REDEMPTIONS = 1.5  # The expected redemptions of the first runs.
+LAUNCH_RUN_REDEMPTIONS = 0.6  # The expected redemptions of the first runs.
 LAUNCH_SHARE = 0.32  # A plan's duration over the campaign's age, and the stores used while that age grows by e.
-LAUNCH_PANEL_SIZE = 3000.0  # The stores on the first panel.
+LAUNCH_PANEL_SIZE = 6000.0  # The stores on the first panel.
 MIN_PANEL_SIZE = 24.0  # Slots get longer until this many stores answer in each.
 MAX_PANEL_PROBABILITY = 0.7  # The largest share of the stores on one panel.
+ONSET_SHARE = 0.3  # The share of a round that is asked for twice, because a whole panel starts at once.
 RUN_COUNT_SLACK = 1.5  # A slot's runs, over those at which the most needed offer is in every plan.
 SURVEY_RUN_COUNT = 24  # The offers that one store measures in a survey.
 RUN_LENGTH_RATIO = 1.4  # A survey's runs are this much longer than is best for a mean, and probes this much shorter.

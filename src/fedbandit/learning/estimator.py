@@ -1,9 +1,7 @@
 """From the evidence table to one model per segment."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-import msgspec
 import numpy as np
 
 from fedbandit.learning import constants
@@ -11,18 +9,15 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.panel import Request, plan_request
 from fedbandit.learning.demand.value import compute_search_share
+from fedbandit.learning.estimation.delays import fit_view_delays
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
-from fedbandit.learning.estimation.rows import Rows, prepare_table, select_offers
+from fedbandit.learning.estimation.rows import find_context_offers, prepare_table, select_offers
 from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
 from fedbandit.learning.view.model import SegmentModel
-from fedbandit.learning.view.prior import Prior, create_default_delays
+from fedbandit.learning.view.prior import Prior
 from fedbandit.privacy.budget import compute_cohort_noise_factor
-from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
-
-MAX_CONTEXT_ROW_COUNT = 20_000
-"""The rows of other offers in the fit of ended ones. Each late upload repeats that fit without a warm start."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,49 +30,32 @@ class Estimate:
 
 def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit | None) -> Estimate | None:
     """A pure function. `previous` is a warm start. Return None if the catalogue has no current offer."""
-    offers = select_offers(chain.catalogue, chain.now_s)
-    if not len(offers.numbers):
+    context_numbers = find_context_offers(table, chain.catalogue, chain.now_s)
+    offers = select_offers(chain.catalogue, chain.now_s, context_numbers.tolist())
+    if not len(current := np.flatnonzero(offers.end_s > chain.now_s)):
         return None
     if not len(table):  # No pass would move a warm start to a new `prior_rate`, or undo an excluded store.
         previous = None
     prepared = prepare_table(table, offers, chain, previous.prepared if previous else None)
     rows = prepared.rows
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
-    request = plan_request(fit, rows, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
+    request = plan_request(fit, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
+    demands = tuple(demand.select_offers(current) for demand in request.demands)
     if fit.refit_row_count:
         fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
     priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
-    models = [SegmentModel(offers.numbers, prior, request.demands, request.download_interval_s) for prior in priors]
+    numbers, interval_s = offers.numbers[current], request.download_interval_s
+    models = [SegmentModel(numbers, prior.select_offers(current), demands, interval_s) for prior in priors]
+    request = request._replace(demands=demands, resolved_share=request.resolved_share[current])
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
 
 
 def summarize_estimate(estimate: Estimate, chain: ChainDescription) -> RateSummary:
     assert estimate.fit.prepared is not None
-    priors = [model.prior for model in estimate.models]
-    return summarize_rates(estimate.fit, estimate.fit.prepared.rows, priors, chain.store_count)
-
-
-def summarize_ended_offers(table: EvidenceTable, chain: ChainDescription, ended: Sequence[Offer]) -> RateSummary:
-    """Fit offers that have left the model, as of their newest row. `ended` is not empty, and includes postponed ones.
-
-    The other offers' last rows until then show the common level and the delays, as they did before the end.
-    """
-    starts_s = {offer.number: min(offer.start_s, chain.now_s) for offer in ended}
-    endless = tuple(
-        msgspec.structs.replace(offer, start_s=starts_s.get(offer.number, offer.start_s), end_s=None)
-        for offer in chain.catalogue.offers
-    )
-    offers = select_offers(msgspec.structs.replace(chain.catalogue, offers=endless), chain.now_s)
-    has_ended = np.isin(offers.numbers, [offer.number for offer in ended])
-    rows = prepare_table(table, offers, chain, None).rows
-    if (is_used := has_ended[rows.offers]).any():
-        chain = replace(chain, now_s=float(rows.times_s[is_used].max()))
-        others = np.flatnonzero(~is_used & (rows.times_s <= chain.now_s))
-        is_used[others[-MAX_CONTEXT_ROW_COUNT:]] = True
-    rows = Rows._make(column[is_used] for column in rows)
-    fit = fit_chain(rows, offers, chain, None)
-    priors = build_priors(fit, np.zeros(len(has_ended)), chain.now_s, chain.store_count)
-    return RateSummary._make(each[..., has_ended] for each in summarize_rates(fit, rows, priors, chain.store_count))
+    fit = estimate.fit
+    priors = build_priors(fit, np.zeros(len(fit.offers.numbers)), chain.now_s, chain.store_count)
+    summary = summarize_rates(fit, estimate.fit.prepared.rows, priors, chain.store_count, chain.now_s)
+    return RateSummary._make(each[..., np.isin(summary.numbers, estimate.models[0].offer_numbers)] for each in summary)
 
 
 def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count: int) -> list[Prior]:
@@ -85,14 +63,11 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     paths, structure, dynamics = fit.paths, fit.structure, fit.paths.dynamics
     error = paths.offer_variance + paths.segment_variance
     log_paths = paths.log_rate + paths.offer_variance / 2 - np.log1p(-structure.zero_probability)
-    log_paths += np.log(fit.rate_factors)
     jumps = (np.diff(paths.offer, axis=0) * np.minimum(paths.steps.jump_probability, 1)).sum(axis=0)
     store_variance = structure.store_variance + constants.STORE.path_step_share / 2 * np.minimum(jumps**2, 1.0)
 
     # A walk that is known with the variance V lags by about V over its drift, and stores must follow that part alone.
-    shocks_per_day = float(paths.steps.shock_variance.sum(axis=0).mean()) / (
-        1 + (now_s - paths.epoch_start_s[0]) / DAY_S
-    )
+    shocks_per_day = float(paths.steps.shock_variance.sum(axis=0).mean()) / (1 + (now_s - paths.bin_start_s[0]) / DAY_S)
     drift_per_day = dynamics.drift_per_day + dynamics.segment_drift_per_day + shocks_per_day
     log_revenue = paths.offer[-1] + np.log(fit.offers.values)
     lag_s = DAY_S * float(np.median(error[:, log_revenue >= np.quantile(log_revenue, 0.8)])) / drift_per_day
@@ -103,10 +78,11 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     size_share = compute_search_share(store_count)
     outliers = structure.outlier_probability
     outliers = outliers**2 / (outliers + constants.FAULTY_SHARE * size_share**2)
+    delays = fit_view_delays(fit.delays, fit.offers.window_s)
     return [
         Prior(
             time_s=now_s,
-            epoch_start_s=paths.epoch_start_s,
+            bin_start_s=paths.bin_start_s,
             log_path=log_paths[:, segment],
             mean_variance=error[segment],
             pending_variance=resolved_share * paths.offer_variance,
@@ -123,7 +99,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
             * dynamics.jump_hazard_per_day
             / constants.JUMP_HAZARD_PER_DAY,
             tail_share=max(structure.tail_share, constants.TAIL_SHARE * (1 - size_share) / 2),
-            **create_default_delays(len(store_variance)),
+            **delays,
         )
         for segment in range(len(error))
     ]

@@ -83,6 +83,7 @@ class CoordinatorModel:
             self.budget_limit,
             budget_end_s,
             self._is_aggregated,
+            budget_period_s=self._period_s,
         )
         if estimate := estimate_models(self.table, chain, self.estimate.fit if self.estimate else None):
             self.estimate = estimate

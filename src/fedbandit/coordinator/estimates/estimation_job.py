@@ -23,6 +23,7 @@ class BudgetSample(msgspec.Struct, frozen=True):
 
     median_limit: int
     period_end_s: float | None
+    period_s: float | None = None
 
 
 class EstimationJob(msgspec.Struct, frozen=True):
@@ -95,4 +96,4 @@ def _sample_budgets(state: CoordinatorState, store_ids: list[str]) -> BudgetSamp
     period_end_s = (
         state.get_period_end_ms(median.renewal_ms, median.period_origin_ms) / 1000 if median.renewal_ms else None
     )
-    return BudgetSample(get_limit(median), period_end_s)
+    return BudgetSample(get_limit(median), period_end_s, median.renewal_ms / 1000 if median.renewal_ms else None)

@@ -57,6 +57,7 @@ class JobRunner:
             store_keys=self._store_keys,
             budget_limit=job.budget.median_limit,
             budget_end_s=job.budget.period_end_s or np.inf,
+            budget_period_s=job.budget.period_s or np.inf,
             is_aggregated=job.is_aggregated,
             segment_names=tuple(names),
             past_segment_limits=job.past_segment_limits,

@@ -11,12 +11,56 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.learning.estimation.fit import Fit
-from fedbandit.learning.view.prior import MAX_EPOCH_COUNT
+from fedbandit.learning.view.prior import MAX_TIME_BIN_COUNT
 from fedbandit.protocol.clock import DAY_S
 
 _LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
+
+
+class Stakes(NamedTuple):
+    """What is at stake, by offer. Money is in the unit of the offers' values.
+
+    Attributes:
+        decision_cost: The regret of a shared decision, plus the price of its customer.
+        loss_rate: The chain's loss per second and unit of variance of the mean.
+        jump_loss_rate: Its loss per second while a jump is unnoticed.
+        age_s: The time for which the stores have learned about the offer by themselves.
+        remaining_s: The time for which they can use evidence.
+        lifetime_s: The time in which drift outdates what the chain knows.
+        self_learning_s: After a time t, a store relies on the chain's precision by (1 + t / this) ** -2.
+    """
+
+    decision_cost: FloatArray
+    loss_rate: FloatArray
+    jump_loss_rate: FloatArray
+    age_s: FloatArray
+    remaining_s: FloatArray
+    lifetime_s: FloatArray
+    self_learning_s: FloatArray
+
+    def select_offers(self, offer_indexes: IndexArray) -> "Stakes":
+        return Stakes._make(column[offer_indexes] for column in self)
+
+    def compute_horizon_s(self, latency_s: FloatArray | float) -> FloatArray:
+        """Return the time for which the stores rely on evidence that arrives after `latency_s`."""
+        start = 1 + (np.minimum(self.age_s, self.lifetime_s) + latency_s) / self.self_learning_s
+        end = start + np.clip(self.remaining_s - latency_s, 0, self.lifetime_s) / self.self_learning_s
+        return np.asarray(self.self_learning_s * (1 / start - 1 / end))
+
+    def compute_target(self, cost: FloatArray, latency_s: FloatArray | float) -> FloatArray:
+        """Return the information at which one more unit just pays its `cost`."""
+        return np.asarray(
+            np.sqrt(constants.PRECISION_VALUE * self.loss_rate * self.compute_horizon_s(latency_s) / cost)
+        )
+
+    def compute_deficit(self, cost: FloatArray, variance: FloatArray, latency_s: FloatArray | float) -> FloatArray:
+        """Return the information for one round. It shows which offers still compete, but the stores wait for it."""
+        information = 1 / (variance + 1e-9)
+        limit = constants.INFORMATION_GROWTH * information
+        limit = limit + np.sqrt(constants.ROUND_VALUE * self.loss_rate / cost * latency_s)
+        return np.asarray(np.clip(self.compute_target(cost, latency_s) - information, 0, limit))
 
 
 class RevenueSummary(NamedTuple):
@@ -27,18 +71,9 @@ class RevenueSummary(NamedTuple):
     revenue: FloatArray
     margin_density: FloatArray
 
-
-class Need(NamedTuple):
-    """By offer: information that is missing now, and information per second."""
-
-    deficit: FloatArray
-    """Of the mean."""
-    structure_deficit: FloatArray
-    """Of the loadings."""
-    monitoring_rate: FloatArray
-    """To notice a jump."""
-    suspicion_rate: FloatArray
-    """To confirm or rule out one that the evidence suggests, or a niche."""
+    @property
+    def loss_rates(self) -> FloatArray:
+        return self.checkouts_per_s * self.best_revenue * self.margin_density
 
 
 def compute_chain_weight(store_count: int) -> float:
@@ -48,7 +83,7 @@ def compute_chain_weight(store_count: int) -> float:
 
 def compute_search_share(store_count: int) -> float:
     """Return how far the search for niches is the chain's, from 0 to 1. A small chain leaves it to its stores."""
-    return store_count / (store_count + constants.LAUNCH_PANEL_SIZE)
+    return store_count / (store_count + constants.LARGE_CHAIN_SIZE)
 
 
 def summarize_revenue(
@@ -71,62 +106,63 @@ def summarize_revenue(
     return RevenueSummary(checkouts_per_s[:, None], best_revenue, np.exp(log_revenue), density)
 
 
-def compute_need(
-    fit: Fit,
-    summary: RevenueSummary,
-    information_per_decision: FloatArray,
-    remaining_s: FloatArray,
-    self_learning_s: float,
-    response_s: float,
-    age_s: FloatArray | float = 0.0,
-    search_share: float = 0.0,
-) -> Need:
-    """After a time t with an offer, a store relies on the chain's precision by (1 + t / `self_learning_s`) ** -2."""
-    paths, dynamics = fit.paths, fit.paths.dynamics
-    shares = summary.checkouts_per_s / summary.checkouts_per_s.sum()
+def compute_stakes(
+    fit: Fit, summary: RevenueSummary, age_s: FloatArray, remaining_s: FloatArray, redemptions_per_s: float
+) -> Stakes:
+    """`redemptions_per_s` is that of a typical store."""
+    spread = float(np.median(fit.structure.spread)) + constants.STORE_VARIANCE / 2
+    paths, shares = fit.paths, summary.checkouts_per_s / summary.checkouts_per_s.sum()
     regret = np.maximum(summary.best_revenue - summary.revenue, 0) + constants.MIN_COST_SHARE * summary.best_revenue
-    cost = (shares * regret).sum(axis=0) / information_per_decision
-    revenue_rate = summary.checkouts_per_s * summary.best_revenue / cost
-    loss_rate = revenue_rate * summary.margin_density
-
-    def compute_value(loss_rate: FloatArray, lifetime_s: FloatArray | float) -> FloatArray:
-        """Return the square of the information at which a unit more, which lasts `lifetime_s`, just pays."""
-        start = 1 + np.minimum(age_s, lifetime_s) / self_learning_s
-        end = start + np.minimum(remaining_s, lifetime_s) / self_learning_s
-        return np.asarray(constants.PRECISION_VALUE * loss_rate * self_learning_s * (1 / start - 1 / end))
-
-    def compute_deficit(loss_rate: FloatArray, variance: FloatArray, drift_per_day: float) -> FloatArray:
-        target, information = np.sqrt(compute_value(loss_rate, variance * DAY_S / drift_per_day)), 1 / (variance + 1e-9)
-        # Each round shows which offers still compete, but a slow round keeps the stores waiting.
-        limit = constants.INFORMATION_GROWTH * information + np.sqrt(constants.ROUND_VALUE * loss_rate * response_s)
-        return np.asarray(np.clip(target - information, 0, limit))
-
-    deficit = compute_deficit(loss_rate.sum(axis=0), paths.offer_variance, dynamics.drift_per_day)
-    if len(shares) > 1:
-        by_segment = compute_deficit(loss_rate, paths.segment_variance, dynamics.segment_drift_per_day).sum(axis=0)
-        deficit = np.maximum(deficit, np.minimum(by_segment, constants.INFORMATION_GROWTH / paths.offer_variance))
     # An offer far below the best must jump further to matter, but one that has fallen can return.
     fall = paths.offer.max(axis=0) - paths.offer[-1]
     gap = np.maximum(np.log(summary.best_revenue / summary.revenue) - fall, 0.0)
-    jump_loss_rate = (revenue_rate / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2).sum(axis=0)
-    monitoring_rate, suspicion_rate = _compute_check_rates(fit, jump_loss_rate, remaining_s, response_s)
-    return Need(
-        deficit,
-        _compute_structure_deficit(fit, compute_value(loss_rate.sum(axis=0), np.inf)),
-        monitoring_rate,
-        suspicion_rate + _compute_niche_deficit(fit, search_share**2 * jump_loss_rate * remaining_s) / response_s,
+    jump_loss_rates = (
+        summary.checkouts_per_s * summary.best_revenue / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2
+    )
+    return Stakes(
+        (shares * regret).sum(axis=0),
+        summary.loss_rates.sum(axis=0),
+        jump_loss_rates.sum(axis=0),
+        age_s,
+        remaining_s,
+        paths.offer_variance * DAY_S / paths.dynamics.drift_per_day,
+        _add_delays_s(fit, constants.SELF_LEARNING_COUNT / (spread * redemptions_per_s)),
     )
 
 
-def _compute_niche_deficit(fit: Fit, loss: FloatArray) -> FloatArray:
-    """`loss` is that of a rise in all stores. Each check divides the uncertainty by about e, while one pays."""
-    value = fit.structure.niche_uncertainty * constants.FAULTY_ROW_SHARE * loss
-    check_count = np.log(np.maximum(value / constants.CHECK_INFORMATION, 1.0))
+def _add_delays_s(fit: Fit, duration_s: float) -> FloatArray:
+    """Return, by offer, the time in which a store gets the reports that `duration_s` would give without any delay."""
+    times_s = duration_s * np.geomspace(1, 1000, 31)[:, None]
+    shares = fit.delays.predict_shares(times_s / 2)
+    return np.asarray(times_s[:, 0][(times_s * shares < 0.9 * duration_s)[:-1].sum(axis=0)])
+
+
+def compute_mean_deficit(
+    fit: Fit, summary: RevenueSummary, stakes: Stakes, cost: FloatArray, latency_s: float
+) -> FloatArray:
+    """Return the information that this round asks for about each offer's mean, in the chain and in its segments."""
+    paths = fit.paths
+    deficit = stakes.compute_deficit(cost, paths.offer_variance, latency_s)
+    if len(summary.revenue) == 1:
+        return deficit
+    lifetime_s = paths.segment_variance * DAY_S / paths.dynamics.segment_drift_per_day
+    by_segment = stakes._replace(loss_rate=summary.loss_rates, lifetime_s=lifetime_s)
+    total = by_segment.compute_deficit(cost, paths.segment_variance, latency_s).sum(axis=0)
+    return np.asarray(np.maximum(deficit, np.minimum(total, constants.INFORMATION_GROWTH / paths.offer_variance)))
+
+
+def compute_check_deficit(loss: FloatArray) -> FloatArray:
+    """`loss` is expected, in units of information. Each check divides the odds by about e, while one pays."""
+    return np.asarray(constants.CHECK_INFORMATION * np.log(np.maximum(loss / constants.CHECK_INFORMATION, 1.0)))
+
+
+def compute_niche_deficit(fit: Fit, loss: FloatArray) -> FloatArray:
+    """`loss` is that of a rise in all stores."""
     known_share = 1 / (1 + fit.paths.offer_variance / (fit.structure.spread + constants.STORE_VARIANCE))
-    return np.asarray(constants.CHECK_INFORMATION * check_count * known_share)
+    return known_share * compute_check_deficit(fit.structure.niche_uncertainty * constants.FAULTY_ROW_SHARE * loss)
 
 
-def _compute_structure_deficit(fit: Fit, mean_value: FloatArray) -> FloatArray:
+def compute_structure_deficit(fit: Fit, mean_value: FloatArray) -> FloatArray:
     """The errors of an offer's loadings add up to an error of its rate in each store, of at most half its spread."""
     structure, rank = fit.structure, constants.FACTOR_COUNT
     information = structure.information + 2 * rank / structure.spread
@@ -141,7 +177,7 @@ def _compute_structure_deficit(fit: Fit, mean_value: FloatArray) -> FloatArray:
     return np.asarray(np.maximum(np.sqrt(value) - information, 0.0).sum() * breadth / (breadth.sum() + 1e-9))
 
 
-def _compute_check_rates(
+def compute_check_rates(
     fit: Fit, loss_rate: FloatArray, remaining_s: FloatArray, response_s: float
 ) -> tuple[FloatArray, FloatArray]:
     """The time until a jump is noticed is inverse to the rate of checks, so the best rate is a square root."""
@@ -149,6 +185,6 @@ def _compute_check_rates(
     # A check pays only if enough time is left to use its result.
     monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.CHECK_INFORMATION, 0, 1) ** 2
     probability = fit.paths.steps.jump_probability
-    suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-MAX_EPOCH_COUNT // 2 :].sum(axis=0)
+    suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-MAX_TIME_BIN_COUNT // 2 :].sum(axis=0)
     suspicion_rate = suspicion * np.sqrt(constants.ROUND_VALUE * loss_rate / response_s)
     return monitoring_rate, np.minimum(suspicion_rate, constants.CHECK_INFORMATION / response_s)

@@ -26,8 +26,8 @@ _RATES = np.append(0, 2.0 ** np.arange(-9, 1))[:, None]
 _RATE_PRIOR = np.full(_RATES.shape, 1 / len(_RATES))
 _RATE_STEP_VARIANCE = 0.25
 """Of a bin's rate around the nearest of `_RATES`, over its square."""
-_CHANGE_PROBABILITY = 1e-3
-"""From one bin to the next."""
+_CHANGE_COUNT = 0.2
+"""The expected changes of an offer's share among its rows."""
 _MAX_ROW_LOG_RATIO = 3.0
 """One store may lack the offer, be alone in having it, or be faulty, so a change needs several rows."""
 
@@ -62,24 +62,33 @@ def fit_availability(rows: Rows, offer_count: int) -> Availability:
     bin_counts = np.minimum(sizes, MAX_BIN_COUNT)
     bins = ranks * bin_counts[offers] // sizes[offers]
     shape = int(bin_counts.max()), len(measured)
-    cells, change_probability = bins * len(measured) + offers, np.full(shape, _CHANGE_PROBABILITY)
+    cells = bins * len(measured) + offers
+    change_probability = _compute_change_probability(rows, cells, shape)
     posterior = _smooth_states(_compute_sum_likelihood(rows, cells, shape), _RATE_PRIOR, change_probability)
     # Short runs cannot tell the lowest rates from 0, so each rate far below the offer's peak counts as 0.
     is_zero = MIN_RESOLVED_SHARE * (_RATES * posterior).sum(axis=1).max(axis=0) >= _RATES
     zero_probability = (is_zero * posterior).sum(axis=1)
-    change_probability[1:] = np.maximum(np.abs(np.diff(zero_probability, axis=0)), _CHANGE_PROBABILITY)
+    change_probability[1:] = np.maximum(np.abs(np.diff(zero_probability, axis=0)), change_probability[1:])
     posterior = _smooth_states(_compute_count_likelihood(rows, cells, shape), _SHARE_PRIOR, change_probability)
     path = np.maximum((_SHARES * posterior).sum(axis=1), MIN_SHARE)
     peak_shares = np.ones(offer_count)
     peak_shares[measured] = path.max(axis=0, where=np.arange(len(path))[:, None] < bin_counts, initial=0.0)
     ratios = np.where(peak_shares[measured] < MIN_RESOLVED_SHARE, 1.0, path / peak_shares[measured])
     padded = np.pad(ratios, ((1, 1), (0, 0)), "edge")  # A change can lie anywhere in the bins next to it.
-    weights = np.minimum.reduce([padded[:-2], ratios, padded[2:]]) ** 2
+    weights = np.minimum.reduce([padded[:-2], ratios, padded[2:]]) ** 3
     # The rows of an offer that may never have been eligible do not show a low rate.
     sums, noise_variance = (np.bincount(offers, rows.trust * each) for each in (rows.sums, rows.sum_variance))
     is_unredeemed = sums < constants.RESIDUAL_LIMIT * np.sqrt(noise_variance)
     weights *= np.where(is_unredeemed, np.minimum(peak_shares[measured] / _FULL_WEIGHT_SHARE, 1.0) ** 2, 1.0)
     return Availability(ratios[bins, offers], weights[bins, offers], peak_shares)
+
+
+def _compute_change_probability(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
+    """Return it before each bin. Half of it follows the time between bins, so a change is likely between two panels."""
+    counts = sum_by_index(cells, np.ones(len(cells)), *shape)
+    times_s = sum_by_index(cells, rows.times_s - rows.times_s.min(), *shape) / np.maximum(counts, 1)
+    gaps_s = np.maximum(np.diff(times_s, axis=0, prepend=times_s[:1]), 0.0)
+    return np.asarray(_CHANGE_COUNT / 2 * (gaps_s / (gaps_s.sum(axis=0) + 1) + 1 / MAX_BIN_COUNT))
 
 
 def _compute_count_likelihood(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:

@@ -61,6 +61,7 @@ class ChainDescription:
         store_keys: `compute_store_key` of each store, by store index.
         budget_limit: A typical store's budget for one period, in nanoepsilon.
         budget_end_s: The end of the current budget period, or infinity if the budget does not renew.
+        budget_period_s: The length of that period.
         is_aggregated: Whether most stores use secure aggregation.
         segment_names: By segment index. Needed only for offers that are limited to some segments.
         connected_spans_s: By store index, the times at which the store began and ceases to count as part of the chain.
@@ -78,6 +79,7 @@ class ChainDescription:
     segment_names: tuple[str, ...] = ()
     connected_spans_s: FloatArray | None = None
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = field(default_factory=dict)
+    budget_period_s: float = np.inf
 
     @property
     def store_count(self) -> int:

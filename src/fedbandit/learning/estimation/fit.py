@@ -4,7 +4,6 @@ A row is a noised count whose variance also holds the noise and the spread betwe
 that variance it behaves like a Poisson count, and that one robust likelihood serves every part of the model.
 """
 
-from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -13,9 +12,10 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_by_index
 from fedbandit.learning.estimation import cycles as cycle_fit
-from fedbandit.learning.estimation import eligibility, late_shares, reporting
+from fedbandit.learning.estimation import eligibility
 from fedbandit.learning.estimation.availability import NO_AVAILABILITY, Availability, fit_availability
 from fedbandit.learning.estimation.cycles import Cycles
+from fedbandit.learning.estimation.delays import Delays, create_delays, fit_delays
 from fedbandit.learning.estimation.eligibility import Eligibility
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription
 from fedbandit.learning.estimation.misfit import Predictions, limit_misfit, limit_patterns
@@ -23,23 +23,23 @@ from fedbandit.learning.estimation.paths import (
     Counts,
     Paths,
     center_segments,
-    choose_epoch_starts_s,
+    choose_bin_starts_s,
     create_paths,
     fit_level,
     fit_paths,
-    move_to_epochs,
+    move_to_time_bins,
 )
 from fedbandit.learning.estimation.rows import Offers, PreparedTable, Rows
 from fedbandit.learning.estimation.smoother import Steps, linearize_counts
 from fedbandit.learning.estimation.structure import Cells, Structure, create_structure, fit_structure
 from fedbandit.learning.estimation.trust import number_groups
-from fedbandit.learning.view import delay
+from fedbandit.learning.view.demand import is_anchor_slot
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 COLD_PASSES = (False, True, False, False, True, False)
 """By pass of a fit without a useful warm start, whether it refits the slow parts, which take most of the time."""
-SHARE_EXPONENTS = (1.0, 0.5, 0.25, 0.125, 0.0)
-"""Powers of a window class's reported share: from the delay of its pooled rows to no delay."""
+MAX_SHARE_CHANGE = 0.15
+"""Of an offer's reported shares, over the sum of the old and the new ones. A larger change ends the warm start."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,65 +49,75 @@ class Fit:
     structure: Structure
     cycles: Cycles
     eligibility: Eligibility
-    reported_shares: FloatArray
-    """By offer and bin of age."""
-    late_posterior: FloatArray
-    """By offer and hypothesis of `late_shares`. `reported_shares` includes its factors."""
-    class_shares: FloatArray
-    """By window class and bin of age, the reported share without any offer's late share."""
+    delays: Delays
     refit_time_s: float = -np.inf
     refit_row_count: int = 0
+    delay_row_counts: tuple[int, int] = (-1, -1)
+    """All rows and the anchors' rows in the last fit of `delays`."""
     prepared: PreparedTable | None = None
     slot_exponents: tuple[int, ...] = (0, 0)
     availability: Availability = NO_AVAILABILITY
     """Of the rows of the last fit."""
-    rate_factors: FloatArray | float = 1.0
-    """By offer, `DelayFit.rate_factor`. The paths and `reported_shares` assume that missing redemptions are late."""
-    past_factors: dict[int, FloatArray] = field(default_factory=dict)
-    """By each window class that an offer has left, the result of `late_shares.estimate_factors`."""
-
-    def get_row_shares(self, rows: Rows) -> FloatArray:
-        """Return the reported shares. A row from before a change of its offer's window has that class's delay."""
-        is_current = rows.window_classes == self.offers.window_classes[rows.offers]
-        current = self.reported_shares[rows.offers, rows.age_bins]
-        past = self.class_shares[rows.window_classes, rows.age_bins]
-        for window_class, factors in self.past_factors.items():
-            past *= np.where(rows.window_classes == window_class, factors[rows.offers, rows.age_bins], 1.0)
-        return np.where(is_current, current, past)
+    row_shares: FloatArray = field(default_factory=lambda: np.zeros(0))
+    """By row of the last fit, the share of its redemptions that preceded its seal."""
+    row_weights: FloatArray = field(default_factory=lambda: np.zeros(0))
+    """By row of the last fit, how far its sum counts, given its availability and the uncertainty of its share."""
 
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
-    fit = start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
+    segment_count, offer_count, now_s = len(chain.segment_store_counts), len(offers.numbers), chain.now_s
+    fit = start_fit(offers, segment_count, now_s, previous)
     if not len(rows.trust):
-        return fit
-    epoch_start_s = choose_epoch_starts_s(rows.times_s.min(), chain.now_s)
-    segment_count, offer_count = len(chain.segment_store_counts), len(offers.numbers)
+        return replace(fit, delays=create_delays(offers), delay_row_counts=(-1, -1))
+    bin_start_s = choose_bin_starts_s(rows.times_s.min(), now_s)
     availability = fit_availability(
         eligibility.discount_ineligible_segments(rows, segment_count, offer_count), offer_count
     )
-    fit = replace(fit, paths=move_to_epochs(fit.paths, epoch_start_s, chain.now_s), availability=availability)
-    row_count, epochs = int(rows.trust.sum()), fit.paths.find_epochs(rows.times_s)
+    paths, shares = move_to_time_bins(fit.paths, bin_start_s, now_s), fit.delays.get_row_shares(rows)
+    fit = replace(fit, paths=paths, availability=availability, row_shares=shares)
+    row_count, time_bins = int(rows.trust.sum()), fit.paths.find_time_bins(rows.times_s)
     growth = abs(row_count - fit.refit_row_count) / (fit.refit_row_count + 1)
     is_refit_due = growth > constants.REFIT_GROWTH or (
-        growth > 0 and chain.now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S
+        growth > 0 and now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S
     )
+    is_cold = growth > 2
     # Without this, a refit of the structure would take stores without eligible customers for zeros.
-    if growth > 2 or fit.eligibility.is_outdated(availability):
+    if is_cold or fit.eligibility.is_outdated(availability):
         fit = replace(fit, eligibility=eligibility.fit_eligibility(rows, rows.trust, availability, segment_count))
-    if growth > 2 and (fit.late_posterior[:, 0] < 1).any():
-        fit = _initialize_delays(rows, epochs, fit, chain)
-    for refits_slow_parts in COLD_PASSES if growth > 2 else (is_refit_due,):
-        weighted = weigh_rows(rows, epochs, fit, chain.store_count)
+    counts = len(shares), int(is_anchor_slot(rows.slot_ids).sum())
+    if is_refit_due or counts[1] != fit.delay_row_counts[1]:
+        delays = refit_delays(rows, fit, now_s)
+        fit = replace(fit, delays=delays, row_shares=delays.get_row_shares(rows), delay_row_counts=counts)
+        if _has_changed_shares(rows, shares, fit.row_shares, offer_count):
+            # The walks and the slow parts have explained what are now delays, so all of them start again.
+            fit, is_cold, is_refit_due = _restart_fit(fit, bin_start_s, now_s), True, True
+    fit = replace(fit, row_weights=availability.weights * fit.delays.compute_row_weights(rows, fit.row_shares))
+    for refits_slow_parts in COLD_PASSES if is_cold else (is_refit_due,):
+        weighted = weigh_rows(rows, time_bins, fit, chain.store_count)
         if refits_slow_parts:
-            # The delays come first, or a cycle would explain the same residuals a second time.
-            fit = _refit_delays(rows, weighted, fit)
-            weighted = weigh_rows(rows, epochs, fit, chain.store_count)
-            fit = replace(
-                _refit_slow_parts(rows, weighted, fit, chain.now_s), refit_time_s=chain.now_s, refit_row_count=row_count
-            )
-            weighted = weigh_rows(rows, epochs, fit, chain.store_count)
-        fit = replace(fit, paths=_fit_means(rows, epochs, weighted, fit, chain.now_s, is_refit_due))
+            fit = replace(_refit_slow_parts(rows, weighted, fit, now_s), refit_time_s=now_s, refit_row_count=row_count)
+            weighted = weigh_rows(rows, time_bins, fit, chain.store_count)
+        fit = replace(fit, paths=_fit_means(rows, time_bins, weighted, fit, now_s, is_refit_due))
     return fit
+
+
+def refit_delays(rows: Rows, fit: Fit, now_s: float) -> Delays:
+    shares, _ = eligibility.predict_row_shares(fit.availability.scale_rows(rows), fit.eligibility)
+    rows = rows._replace(trust=rows.trust * fit.availability.weights)
+    return fit_delays(rows, fit.offers, shares * fit.availability.ratios, now_s)
+
+
+def _has_changed_shares(rows: Rows, old: FloatArray, new: FloatArray, offer_count: int) -> bool:
+    """Return whether any offer's exposure has changed by a large factor."""
+    weights = rows.trust * rows.decisions
+    change, total = (sum_by_index(rows.offers, weights * each, offer_count) for each in (np.abs(new - old), new + old))
+    return bool((change > MAX_SHARE_CHANGE * total).any())
+
+
+def _restart_fit(fit: Fit, bin_start_s: FloatArray, now_s: float) -> Fit:
+    initial = start_fit(fit.offers, fit.paths.segment.shape[1], now_s, None)
+    paths = move_to_time_bins(initial.paths, bin_start_s, now_s)
+    return replace(fit, paths=paths, structure=initial.structure, cycles=initial.cycles)
 
 
 def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | None) -> Fit:
@@ -117,20 +127,15 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         previous = None
     if previous is not None:
         _, new, old = np.intersect1d(offers.numbers, previous.offers.numbers, return_indices=True)
-        if (offers.window_classes[new] != previous.offers.window_classes[old]).any():
-            previous = None  # Its delays refer to the earlier windows.
-    if previous is not None and np.array_equal(previous.offers.numbers, offers.numbers):
-        return replace(previous, offers=offers)
-    shares = reporting.PRIOR_SHARES[offers.window_classes]
+        if len(new) == count == len(previous.offers.numbers) and (previous.offers.window_s == offers.window_s).all():
+            return replace(previous, offers=offers)
     fit = Fit(
         offers,
         create_paths(offers.prior, segment_count, now_s),
         create_structure(count),
         cycle_fit.create_cycles(count),
         Eligibility(np.ones((segment_count, count)), np.zeros(count), np.ones(count)),
-        shares,
-        late_shares.create_prior(offers.window_classes),
-        reporting.PRIOR_SHARES,
+        create_delays(offers),
     )
     if previous is None:
         return fit
@@ -171,13 +176,14 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             carry_over(previous.eligibility.concentration, 0.0),
             carry_over(previous.eligibility.peak_shares, 1.0),
         ),
-        carry_over(previous.reported_shares.T, shares.T).T,
-        carry_over(previous.late_posterior.T, fit.late_posterior.T).T,
-        previous.class_shares,
+        previous.delays._replace(
+            window_s=carry_over(previous.delays.window_s, fit.delays.window_s),
+            rates=carry_over(previous.delays.rates, fit.delays.rates),
+            panel_sizes=carry_over(previous.delays.panel_sizes, fit.delays.panel_sizes),
+            curves=carry_over(previous.delays.curves.transpose(0, 2, 1), 0.0).transpose(0, 2, 1),
+        ),
         refit_row_count=previous.refit_row_count,
         slot_exponents=previous.slot_exponents,
-        past_factors={key: carry_over(factors.T, 1.0).T for key, factors in previous.past_factors.items()},
-        rate_factors=carry_over(np.broadcast_to(previous.rate_factors, len(previous.offers.numbers)), 1.0),
     )
 
 
@@ -202,16 +208,16 @@ class WeightedRows(NamedTuple):
     eligible_shares: FloatArray
 
 
-def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> WeightedRows:
+def weigh_rows(rows: Rows, time_bins: IndexArray, fit: Fit, store_count: int) -> WeightedRows:
     paths, structure, offers = fit.paths, fit.structure, rows.offers
-    log_rate = paths.log_rate[epochs, rows.segments, offers]
+    log_rate = paths.log_rate[time_bins, rows.segments, offers]
     cycle_factor = np.exp(fit.cycles.get_log_factors(rows.times_s, offers))
-    rows = rows._replace(trust=rows.trust * fit.availability.weights)
+    rows = rows._replace(trust=rows.trust * fit.row_weights)
     scaled_rows = fit.availability.scale_rows(rows)
     eligible_shares, eligibility_variance = eligibility.predict_row_shares(scaled_rows, fit.eligibility)
     eligible_shares *= fit.availability.ratios
     eligibility_variance += fit.availability.relative_variance
-    rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.get_row_shares(rows)
+    rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.row_shares
     expected, dispersion = rate * rows.decisions + 1e-9, np.maximum(1 - rate, constants.STORE.min_dispersion)
     spread = (structure.spread + structure.zero_probability / (1 - structure.zero_probability))[
         offers
@@ -229,7 +235,7 @@ def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> We
     )
     honest_probability, observed = limit_patterns(
         rows.stores,
-        epochs,
+        time_bins,
         rows.trust,
         rows.sums,
         predictions,
@@ -263,117 +269,31 @@ def weigh_rows(rows: Rows, epochs: IndexArray, fit: Fit, store_count: int) -> We
     )
 
 
-def _fit_means(rows: Rows, epochs: IndexArray, weighted: WeightedRows, fit: Fit, now_s: float, is_refit: bool) -> Paths:
+def _fit_means(
+    rows: Rows, time_bins: IndexArray, weighted: WeightedRows, fit: Fit, now_s: float, is_refit: bool
+) -> Paths:
     paths, shape = fit.paths, fit.paths.segment.shape
     observed, expected = weighted.weight * weighted.observed, weighted.weight * weighted.expected
     level_counts = Counts(
-        *(sum_by_index(epochs, weighted.level_weight * each, shape[0]) for each in (observed, expected))
+        *(sum_by_index(time_bins, weighted.level_weight * each, shape[0]) for each in (observed, expected))
     )
     paths = fit_level(
         paths, level_counts._replace(exposure=level_counts.exposure * np.exp(-paths.level)), now_s, is_refit
     )
-    cells = (epochs * shape[1] + rows.segments) * shape[2] + rows.offers
+    cells = (time_bins * shape[1] + rows.segments) * shape[2] + rows.offers
     exposure = sum_by_index(cells, expected * weighted.store_level, *shape) * np.exp(-fit.paths.log_rate)
     paths = fit_paths(paths, Counts(sum_by_index(cells, observed, *shape), exposure), fit.offers.prior, now_s, is_refit)
     return center_segments(paths, sum_by_index(cells, expected, *shape).sum(axis=0))
 
 
 def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Fit:
-    count_trust = weighted.trust / fit.availability.weights  # Those weights concern only the sums.
+    count_trust = weighted.trust / fit.row_weights  # Those weights concern only the sums.
     return replace(
         fit,
         eligibility=eligibility.fit_eligibility(rows, count_trust, fit.availability, len(fit.eligibility.shares)),
         cycles=_refit_cycles(rows, weighted, fit, now_s),
         structure=_refit_structure(rows, weighted, fit),
     )
-
-
-def _initialize_delays(rows: Rows, epochs: IndexArray, fit: Fit, chain: ChainDescription) -> Fit:
-    """Return `fit` with initial delays, late shares and means, so that no other part explains their residuals."""
-    weighted = weigh_rows(rows, epochs, fit, chain.store_count)
-    fit = replace(fit, paths=_fit_means(rows, epochs, weighted, fit, chain.now_s, is_refit=True))
-    fit = _refit_delays(rows, weigh_rows(rows, epochs, fit, chain.store_count), fit, is_cold=True)
-    weighted = weigh_rows(rows, epochs, fit, chain.store_count)
-    return replace(fit, paths=_fit_means(rows, epochs, weighted, fit, chain.now_s, is_refit=True))
-
-
-def _refit_delays(rows: Rows, weighted: WeightedRows, fit: Fit, is_cold: bool = False) -> Fit:
-    shares, rate_factors = fit.class_shares.copy(), np.ones(len(fit.class_shares))
-    # A store loses nothing by waiting for redemptions that never come, so the demand assumes that they are late.
-    for window_class, delay_fit in fit_delays(rows, weighted, fit):
-        shares[window_class] = reporting.get_reported_shares(delay_fit.assumed_posterior)
-        rate_factors[window_class] = delay_fit.rate_factor
-    if is_cold:
-        shares = _select_class_shares(rows, weighted, fit, shares)
-    columns, window_classes = _compute_late_columns(rows, weighted, fit, shares), fit.offers.window_classes
-    posterior, _ = late_shares.fit_late_shares(rows, columns, window_classes)
-    past_factors = {}
-    for window_class in np.unique(rows.window_classes[rows.window_classes != window_classes[rows.offers]]).tolist():
-        classes = np.full_like(window_classes, window_class)
-        past_posterior, _ = late_shares.fit_late_shares(rows, columns, classes)
-        past_factors[window_class] = late_shares.estimate_factors(past_posterior, classes)
-    return replace(
-        fit,
-        reported_shares=shares[window_classes] * late_shares.estimate_factors(posterior, window_classes),
-        late_posterior=posterior,
-        class_shares=shares,
-        past_factors=past_factors,
-        rate_factors=rate_factors[window_classes],
-    )
-
-
-def _select_class_shares(rows: Rows, weighted: WeightedRows, fit: Fit, shares: FloatArray) -> FloatArray:
-    """Return, by window class, the power of `shares` that is most likely given that offers can have late shares.
-
-    Before late shares are known, one slow offer's rows lengthen the delay of its whole class. Alternating between the
-    two fits takes tens of refits to undo that.
-    """
-    candidates, classes = np.array([shares**exponent for exponent in SHARE_EXPONENTS]), fit.offers.window_classes
-    totals = []
-    for each in candidates:
-        _, log_likelihood = late_shares.fit_late_shares(rows, _compute_late_columns(rows, weighted, fit, each), classes)
-        totals.append(sum_by_index(classes, log_likelihood, len(shares)))
-    return np.asarray(candidates[np.argmax(totals, axis=0), np.arange(len(shares))])
-
-
-def _compute_late_columns(rows: Rows, weighted: WeightedRows, fit: Fit, shares: FloatArray) -> FloatArray:
-    """Return the `columns` of `fit_late_shares`. `shares` replaces `fit.class_shares`."""
-    # The offer's walk is left out, because it may have taken the first rows with long waits for a jump.
-    expected = weighted.expected * shares[rows.window_classes, rows.age_bins] / fit.get_row_shares(rows)
-    expected *= np.exp(-fit.paths.offer[fit.paths.find_epochs(rows.times_s), rows.offers])
-    weight = _weigh_delay_rows(rows, weighted, fit)
-    return np.array([weight * weighted.observed, weight * expected, weight**2 * rows.sum_variance])
-
-
-def _weigh_delay_rows(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
-    variance = fit.structure.spread[rows.offers] + fit.structure.level_variance
-    return np.asarray(weighted.trust / (1 + variance * weighted.expected))
-
-
-def fit_delays(rows: Rows, weighted: WeightedRows, fit: Fit) -> Iterator[tuple[int, reporting.DelayFit]]:
-    """Yield each window class of an offer or a row, with the fit of its delay."""
-    offers, weight, epochs = fit.offers, _weigh_delay_rows(rows, weighted, fit), fit.paths.find_epochs(rows.times_s)
-    # The common level is left free, because it cannot be told from the share reported at one wait.
-    relative = fit.paths.offer[0] - offers.prior.log_rate
-    expected = weighted.expected * np.exp(-fit.paths.level[epochs])
-    for window_class in np.flatnonzero(np.bincount(np.append(offers.window_classes, rows.window_classes))).tolist():
-        is_own, is_member = rows.window_classes == window_class, offers.window_classes == window_class
-        # Rows from an offer's earlier window have their own delay, and show its level as finished rows would.
-        is_used, shares = (
-            is_own | is_member[rows.offers],
-            np.where(is_own, fit.class_shares[window_class, rows.age_bins], 1.0),
-        )
-        is_member[rows.offers[is_own]] = True
-        member_weight, fitted_level = weight * is_used, float(np.exp(relative[is_member].mean()))
-        delay_fit = reporting.fit_delay(
-            np.where(is_own, rows.age_bins, delay.BIN_COUNT - 1),
-            member_weight * weighted.observed,
-            member_weight * expected / shares / fitted_level,
-            member_weight**2 * rows.sum_variance,
-            window_class,
-            fitted_level,
-        )
-        yield window_class, delay_fit
 
 
 def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Cycles:
@@ -388,8 +308,8 @@ def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) ->
     cells = np.maximum(hours, 0) * offer_count + np.searchsorted(offers[:-1], rows.offers)
     weight = weighted.weight * (hours >= 0) * np.isin(rows.offers, offers)
     # The fit so far is the point of linearization. Only the segments' effects are taken as known.
-    epochs = paths.find_epochs(rows.times_s)
-    walk = (paths.level[:, None] + paths.offer - paths.offer[-1])[epochs, rows.offers]
+    time_bins = paths.find_time_bins(rows.times_s)
+    walk = (paths.level[:, None] + paths.offer - paths.offer[-1])[time_bins, rows.offers]
     expected = weight * weighted.expected * weighted.store_level
     information = sum_by_index(cells, expected, *shape)
     point = sum_by_index(cells, expected * (walk + np.log(weighted.cycle_factor)), *shape) / (information + 1e-12)
@@ -407,7 +327,7 @@ def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) ->
 def _refit_structure(rows: Rows, weighted: WeightedRows, fit: Fit) -> Structure:
     log_revenue = fit.paths.log_rate + np.log(fit.offers.values)
     best_ratio = np.exp(log_revenue.max(axis=2, keepdims=True) - log_revenue)[
-        fit.paths.find_epochs(rows.times_s), rows.segments, rows.offers
+        fit.paths.find_time_bins(rows.times_s), rows.segments, rows.offers
     ]
     # A poor offer's short run shows little of its spread, but it does show an outlier.
     is_used = (

@@ -44,7 +44,7 @@ def limit_misfit(stores: IndexArray, trust: FloatArray, squared_residuals: Float
 
 def limit_patterns(
     stores: IndexArray,
-    epochs: IndexArray,
+    time_bins: IndexArray,
     trust: FloatArray,
     sums: FloatArray,
     predictions: Predictions,
@@ -53,9 +53,9 @@ def limit_patterns(
 ) -> tuple[FloatArray, FloatArray]:
     """Return, by row, the probability that its store is honest, and its sum with the store's residuals shrunk.
 
-    Without its largest one, a store's squared residuals in an epoch exceed their mean by at most the log odds against
+    Without its largest one, a store's squared residuals in a time bin exceed their mean by at most the log odds against
     a faulty store, and they count in full only once a quorum of stores has answered since. The few stores that answer
-    first in an epoch therefore cannot prove a shock.
+    first in a time bin therefore cannot prove a shock.
     """
     is_pooled, stores = stores == COHORT_STORE_INDEX, stores - COHORT_STORE_INDEX
     trust, (expected, sampling_variance, relative_variance, tail_probability) = trust * ~is_pooled, predictions
@@ -71,27 +71,27 @@ def limit_patterns(
     limit = constants.RESIDUAL_LIMIT * np.sqrt(variance)
     clipped = np.clip(residual, -limit, limit)
 
-    groups = stores * (epochs.max() + 1) + epochs
+    groups = stores * (time_bins.max() + 1) + time_bins
     sizes = np.bincount(groups, trust)
     misfit = trust * residual**2 / variance
     largest = _find_maxima(groups, misfit)
     excess = np.bincount(groups, misfit) - largest + 1e-9
     shrinkage = np.sqrt(np.minimum(((sizes - np.log(constants.FAULTY_ROW_SHARE)) / excess)[groups], 1.0))
     votes = trust / (sizes[groups] + 1e-9)
-    store_counts = np.bincount(epochs, votes)
+    store_counts = np.bincount(time_bins, votes)
     store_count = min(store_count, int(stores.max()))
     quorum = min(constants.MIN_PANEL_SIZE / 2, constants.FAULTY_ROW_SHARE * store_count) + 1e-9
     quorum_share = np.minimum(store_counts[::-1].cumsum()[::-1] / quorum, 1.0)
-    shrinkage *= np.where(misfit < largest[groups], quorum_share[epochs], 1.0)
+    shrinkage *= np.where(misfit < largest[groups], quorum_share[time_bins], 1.0)
 
     # With the variance at this point, a squared residual is about a Poisson deviance.
     point = (2 * mean + np.maximum(sums, 0)) / 3
     variance = np.maximum(sampling_variance + point - expected, 0.3 * sampling_variance)
     variance += (relative_variance + level_error / level**2) * point**2
     deviance = np.minimum(residual**2 / variance, 2 * _MAX_ROW_MISFIT)
-    # After a shock all stores misfit, so each is compared with the others in its epoch.
-    totals = np.bincount(epochs, votes * np.minimum(deviance, _MAX_ROW_MISFIT / 4))
-    deviance /= np.maximum((totals + quorum) / (store_counts + quorum), 1.0)[epochs]
+    # After a shock all stores misfit, so each is compared with the others in its time bin.
+    totals = np.bincount(time_bins, votes * np.minimum(deviance, _MAX_ROW_MISFIT / 4))
+    deviance /= np.maximum((totals + quorum) / (store_counts + quorum), 1.0)[time_bins]
     widening = 1.5 + 0.6 * mean**2 / variance  # A false row's variance, over an honest one's.
     ratio = np.exp(deviance * (1 - 1 / widening) / 2) / np.sqrt(widening)
     ratio /= 1 + np.minimum(tail_probability + 3 * constants.OUTLIER_PROBABILITY, 1.0) * (ratio - 1)

@@ -1,4 +1,4 @@
-"""The mean log rate by epoch, segment and offer: a common level, each offer's walk, and each segment's around it."""
+"""The mean log rate by time bin, segment and offer: a common level, each offer's walk, and each segment's around it."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -10,11 +10,12 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
 from fedbandit.learning.estimation import smoother
 from fedbandit.learning.estimation.smoother import Steps, filter_backward, linearize_counts, smooth_forward
-from fedbandit.learning.view.prior import MAX_EPOCH_COUNT
+from fedbandit.learning.view.prior import MAX_TIME_BIN_COUNT
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
+_MIN_TYPICAL_RATIO = 0.08
 USUAL_OFFER_COUNT = 60
-MIN_EPOCH_S = HOUR_S / 8
+MIN_TIME_BIN_S = HOUR_S / 8
 _VARIANCE_GRID = np.exp(np.linspace(-1.8, 1.8, 5))
 
 
@@ -26,11 +27,12 @@ class Counts(NamedTuple):
 
 
 class OfferPrior(NamedTuple):
-    """Before any evidence, by offer: the log rate, the centred log value, and when the offer starts."""
+    """Before any evidence, by offer: the log rate, the centred log value, and when the offer starts and ends."""
 
     log_rate: FloatArray
     log_value: FloatArray
     start_s: FloatArray
+    end_s: FloatArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,9 +47,9 @@ class Dynamics:
 
 @dataclass(frozen=True, slots=True)
 class Paths:
-    """The axes are epoch, segment and offer, in that order. Variances are those of the last epoch's errors."""
+    """The axes are time bin, segment and offer, in that order. Variances are those of the last time bin's errors."""
 
-    epoch_start_s: FloatArray
+    bin_start_s: FloatArray
     level: FloatArray
     offer: FloatArray
     segment: FloatArray
@@ -61,15 +63,15 @@ class Paths:
     def log_rate(self) -> FloatArray:
         return self.level[:, None, None] + self.offer[:, None] + self.segment
 
-    def find_epochs(self, times_s: FloatArray) -> IndexArray:
-        return np.searchsorted(self.epoch_start_s[1:], times_s, "right")
+    def find_time_bins(self, times_s: FloatArray) -> IndexArray:
+        return np.searchsorted(self.bin_start_s[1:], times_s, "right")
 
 
-def choose_epoch_starts_s(first_s: float, now_s: float) -> FloatArray:
-    """Return the last two multiples of each power of two times `MIN_EPOCH_S`. Epochs thus only merge as time passes."""
-    lengths_s = MIN_EPOCH_S * 2.0 ** np.arange(MAX_EPOCH_COUNT // 2)[:, None]
+def choose_bin_starts_s(first_s: float, now_s: float) -> FloatArray:
+    """Return the last two multiples of each power of two times `MIN_TIME_BIN_S`. Time bins thus only merge."""
+    lengths_s = MIN_TIME_BIN_S * 2.0 ** np.arange(MAX_TIME_BIN_COUNT // 2)[:, None]
     starts_s = np.unique((now_s // lengths_s - [0, 1]) * lengths_s)
-    return np.append(np.floor(first_s), starts_s[starts_s > first_s][1 - MAX_EPOCH_COUNT :])
+    return np.append(np.floor(first_s), starts_s[starts_s > first_s][1 - MAX_TIME_BIN_COUNT :])
 
 
 def get_prior_hazard(offer_count: int) -> float:
@@ -80,7 +82,7 @@ def get_prior_hazard(offer_count: int) -> float:
 def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
     offer_count = len(prior.log_rate)
     return Paths(
-        epoch_start_s=np.array([now_s]),
+        bin_start_s=np.array([now_s]),
         level=np.zeros(1),
         offer=prior.log_rate[None],
         segment=np.zeros((1, segment_count, offer_count)),
@@ -99,13 +101,13 @@ def create_paths(prior: OfferPrior, segment_count: int, now_s: float) -> Paths:
     )
 
 
-def move_to_epochs(paths: Paths, epoch_start_s: FloatArray, now_s: float) -> Paths:
-    """Return `paths` on other epochs, as the starting point of a fit."""
-    sources = paths.find_epochs((epoch_start_s + np.append(epoch_start_s[1:], now_s)) / 2)
+def move_to_time_bins(paths: Paths, bin_start_s: FloatArray, now_s: float) -> Paths:
+    """Return `paths` on other time bins, as the starting point of a fit."""
+    sources = paths.find_time_bins((bin_start_s + np.append(bin_start_s[1:], now_s)) / 2)
     totals = (np.concatenate([np.zeros((1, each.shape[1])), each.cumsum(axis=0)]) for each in paths.steps)
     return replace(
         paths,
-        epoch_start_s=epoch_start_s,
+        bin_start_s=bin_start_s,
         level=paths.level[sources],
         offer=paths.offer[sources],
         segment=paths.segment[sources],
@@ -139,23 +141,25 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
     dynamics, days = paths.dynamics, _get_step_days(paths, now_s)[:, None]
     exposure = counts.exposure * np.exp(paths.level)[:, None, None]
     pooled = Counts(counts.observed.sum(axis=1), (exposure * np.exp(paths.segment)).sum(axis=1))
-    has_started = paths.epoch_start_s[1:, None] > prior.start_s
-    offer_days = days * has_started
+    offer_days = days * (paths.bin_start_s[1:, None] > prior.start_s) * (paths.bin_start_s[1:, None] < prior.end_s)
     offer, steps = paths.offer, paths.steps
     for _ in range(2):
         precision, score = linearize_counts(*pooled, offer)
         later = filter_backward(precision, score, dynamics.drift_per_day * offer_days + sum(steps[:2]))
-        mean, offer_variance = _fit_offer_prior(later[0][0], later[1][0], offer[0], prior, dynamics.offer_variance)
+        weight = _weigh_typical_offers(offer[0] - prior.log_rate, later[0][0])
+        mean, variance = _fit_offer_prior(later[0][0], later[1][0], offer[0], prior, dynamics.offer_variance, weight)
+        offer_variance = variance + (1 - weight) * np.log(_MIN_TYPICAL_RATIO) ** 2
         drift, odds = dynamics.drift_per_day * offer_days, dynamics.jump_hazard_per_day * offer_days
         steps = smoother.infer_steps(
             precision, score, drift, odds, constants.SHOCK_HAZARD_PER_DAY * days, steps, mean, offer_variance
         )
         step_variance = drift + sum(steps[:2])
-        offer, error = smooth_forward(
+        fitted, error = smooth_forward(
             filter_backward(precision, score, step_variance), step_variance, mean, offer_variance
         )
-        offer = np.clip(offer, -12.0, 1.0)
-    dynamics = replace(dynamics, offer_variance=offer_variance)
+        # Near 0, a row's weight falls with the rate, so full steps would alternate between 0 and the prior.
+        offer = np.clip(offer + (fitted - offer) / (1 + (1 - weight) * (1 + np.abs(fitted - offer)) * 3), -12.0, 1.0)
+    dynamics = replace(dynamics, offer_variance=variance)
     if refits_dynamics:
         centred, tails = score - precision * mean, steps.shock_variance + steps.jump_variance
         drift_per_day = _refit_variance(
@@ -227,17 +231,29 @@ def _find_typical_segments(precision: FloatArray, score: FloatArray, shares: Flo
     return np.asarray(shares[order].cumsum() > 3 * constants.FAULTY_ROW_SHARE)[order.argsort()]
 
 
+def _weigh_typical_offers(log_ratios: FloatArray, precision: FloatArray) -> FloatArray:
+    """Return weights near 0 for offers that are hardly ever redeemed. They are not like the others."""
+    ratios = np.exp(log_ratios)
+    mean = np.average(ratios, weights=1 - 1 / (1.001 + precision))
+    return np.asarray(1 / (1 + (_MIN_TYPICAL_RATIO * mean / ratios) ** 4))
+
+
 def _fit_offer_prior(
-    precision: FloatArray, score: FloatArray, log_rate: FloatArray, prior: OfferPrior, variance: float
+    precision: FloatArray,
+    score: FloatArray,
+    log_rate: FloatArray,
+    prior: OfferPrior,
+    variance: float,
+    weight: FloatArray,
 ) -> tuple[FloatArray, float]:
     """Regress the offers' first log rates on their log values. Return the fit and the variance around it.
 
-    The evidence is linearized at `log_rate`.
+    The evidence is linearized at `log_rate`, and counts by `weight`.
     """
     design = np.array(
         [np.sqrt(constants.UNKNOWN_LEVEL_VARIANCE) + 0 * prior.log_value, constants.VALUE_SLOPE_SD * prior.log_value]
     )
-    retention = 1 / (1 + precision * variance)
+    retention = weight / (1 + precision * variance)
     normal_matrix = np.eye(2) + (design * retention * precision) @ design.T
     mean = (
         prior.log_rate
@@ -246,7 +262,9 @@ def _fit_offer_prior(
     # Noise can make a count negative. It would ask for a lower rate at every pass, and so for an ever wider variance.
     score = np.maximum(score, precision * (log_rate - smoother.ZERO_COUNT_STEP))
     candidates = constants.OFFER_VARIANCE * np.exp(np.linspace(-5, 3, 17))
-    log_evidence = smoother.compute_log_evidence(precision, score - precision * mean, candidates[:, None]).sum(axis=1)
+    log_evidence = smoother.compute_log_evidence(precision, score - precision * mean, candidates[:, None]) @ weight
+    # A variance that is too small ends the probes which would correct it, so its prior is narrower than the others'.
+    log_evidence -= 0.5 * (np.log(candidates / (2 * constants.OFFER_VARIANCE)) / constants.VARIANCE_PRIOR_SD) ** 2
     return mean, smoother.average_variance(log_evidence, candidates, constants.OFFER_VARIANCE)
 
 
@@ -264,4 +282,4 @@ def _refit_variance(compute_evidence: Callable[[float], float], variance: float,
 
 
 def _get_step_days(paths: Paths, now_s: float) -> FloatArray:
-    return np.asarray(np.diff(paths.epoch_start_s + np.append(paths.epoch_start_s[1:], now_s)) / 2 / DAY_S)
+    return np.asarray(np.diff(paths.bin_start_s + np.append(paths.bin_start_s[1:], now_s)) / 2 / DAY_S)

@@ -1,5 +1,6 @@
 """The offers in the model, and the evidence table's rows for them as columns."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import MIN_OFFER_VALUE
 
 MIN_TRUST = 1e-3
+MAX_CONTEXT_OFFER_COUNT = 90
 UPCOMING_S = DAY_S
 """Offers that start within this time are in the model already, for the stores that are offline then."""
 
@@ -29,6 +31,7 @@ class Offers(NamedTuple):
     values: FloatArray
     end_s: FloatArray
     is_paused: FloatArray
+    window_s: FloatArray
     window_classes: IntArray
     prior: OfferPrior
 
@@ -41,7 +44,8 @@ class Rows(NamedTuple):
     segments: IndexArray
     offers: IndexArray
     times_s: FloatArray
-    age_bins: IndexArray
+    ages_s: FloatArray
+    """From the middle of the decisions to the seal."""
     window_classes: IntArray
     """Of the offer at the row's time."""
     decisions: FloatArray
@@ -55,21 +59,45 @@ class Rows(NamedTuple):
     trust: FloatArray
 
 
-def select_offers(catalogue: Catalogue, now_s: float) -> Offers:
+def find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> IntArray:
+    """Return the numbers of the ended offers that stay in the fit: those with the latest seals.
+
+    They carry the delays, the spreads and the common level into each new set of offers.
+    """
+    numbers = np.array([each.number for each in catalogue.offers if (each.end_s or np.inf) <= now_s], np.int64)
+    if not len(numbers):
+        return numbers
+    seal_s = np.full(numbers.max() + 2, -np.inf)
+    # Whole days, so that the selection rarely changes.
+    seal_days = np.minimum(table["time_s"] + np.maximum(table["wait_s"], 0.0), now_s) // DAY_S
+    np.maximum.at(seal_s, np.minimum(table["offer_number"], len(seal_s) - 1), seal_days)
+    numbers = numbers[np.isfinite(seal_s[numbers])]
+    return numbers[np.lexsort((numbers, seal_s[numbers]))[-MAX_CONTEXT_OFFER_COUNT:]]
+
+
+def select_offers(catalogue: Catalogue, now_s: float, context_numbers: Iterable[int] = ()) -> Offers:
+    context = set(context_numbers)
     offers = sorted(
-        (each for each in catalogue.offers if each.start_s < now_s + UPCOMING_S and (each.end_s or np.inf) > now_s),
+        (
+            each
+            for each in catalogue.offers
+            if (each.start_s < now_s + UPCOMING_S and (each.end_s or np.inf) > now_s) or each.number in context
+        ),
         key=lambda offer: offer.number,
     )
+    windows_s = np.array([offer.outcome_window_s for offer in offers], float)
+    ends_s = np.array([offer.end_s or np.inf for offer in offers])
     values = np.maximum([offer.value for offer in offers], MIN_OFFER_VALUE)
     prior_rates = np.array([offer.prior_rate for offer in offers], float)
     starts_s = np.array([max(offer.start_s, catalogue.campaign_start_s) for offer in offers])
     return Offers(
         np.array([offer.number for offer in offers], np.int64),
         values,
-        np.array([offer.end_s or np.inf for offer in offers]),
+        ends_s,
         np.array([offer.is_paused for offer in offers], float),
-        delay.get_window_classes(np.array([offer.outcome_window_s for offer in offers])),
-        OfferPrior(get_initial_log_rates(values, prior_rates), center_log_values(values), starts_s),
+        np.maximum(windows_s, 1.0),
+        delay.get_window_classes(windows_s),
+        OfferPrior(get_initial_log_rates(values, prior_rates), center_log_values(values), starts_s, ends_s),
     )
 
 
@@ -123,7 +151,7 @@ def _select_rows(table: EvidenceTable, is_selected: BoolArray, offers: Offers, c
         segments=table["segment_index"].copy(),
         offers=indexes[is_trusted],
         times_s=np.minimum(times_s[is_trusted], chain.now_s),
-        age_bins=delay.get_delay_bins(table["wait_s"]),
+        ages_s=table["wait_s"].copy(),
         window_classes=_find_window_classes(indexes[is_trusted], times_s[is_trusted], offers, chain),
         decisions=table["decision_count"].copy(),
         counts=counts,

@@ -1,7 +1,7 @@
 """Smoothing of many independent random walks whose steps are heavy-tailed.
 
-The first axis of every array runs over epochs. An epoch's evidence is Gaussian, with `precision` and `score`, which is
-the precision times the observed value.
+The first axis of every array runs over time bins. A bin's evidence is Gaussian, with `precision` and `score`, which
+is the precision times the observed value.
 """
 
 from typing import NamedTuple
@@ -17,7 +17,7 @@ ZERO_COUNT_STEP = 1.5
 
 
 class Steps(NamedTuple):
-    """By step between epochs: the variance of a change in all walks, and each walk's jump."""
+    """By step between time bins: the variance of a change in all walks, and each walk's jump."""
 
     shock_variance: FloatArray
     jump_variance: FloatArray
@@ -34,12 +34,12 @@ def linearize_counts(observed: FloatArray, exposure: FloatArray, log_rate: Float
 def filter_backward(
     precision: FloatArray, score: FloatArray, step_variance: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
-    """Return the precision and score of each epoch's value, given its own and all later evidence."""
+    """Return the precision and score of each time bin's value, given its own and all later evidence."""
     precision, score = precision.copy(), score.copy()
-    for epoch in range(len(precision) - 2, -1, -1):
-        retention = 1 / (1 + precision[epoch + 1] * step_variance[epoch])
-        precision[epoch] += retention * precision[epoch + 1]
-        score[epoch] += retention * score[epoch + 1]
+    for time_bin in range(len(precision) - 2, -1, -1):
+        retention = 1 / (1 + precision[time_bin + 1] * step_variance[time_bin])
+        precision[time_bin] += retention * precision[time_bin + 1]
+        score[time_bin] += retention * score[time_bin + 1]
     return precision, score
 
 
@@ -49,13 +49,13 @@ def smooth_forward(
     mean: FloatArray | float,
     variance: FloatArray | float,
 ) -> tuple[FloatArray, FloatArray]:
-    """Return all posterior means and the last posterior variance. `mean` and `variance` are the first epoch's prior."""
+    """Return all posterior means and the last posterior variance. `mean` and `variance` are the first bin's prior."""
     precision, score = later
     means, error = np.empty_like(score), np.zeros_like(score[0])
-    for epoch in range(len(score)):
-        variance = step_variance[epoch - 1] if epoch else variance
-        retention = 1 / (1 + precision[epoch] * variance)
-        mean = means[epoch] = retention * (mean + variance * score[epoch])
+    for time_bin in range(len(score)):
+        variance = step_variance[time_bin - 1] if time_bin else variance
+        retention = 1 / (1 + precision[time_bin] * variance)
+        mean = means[time_bin] = retention * (mean + variance * score[time_bin])
         error = retention * (retention * error + variance)
     return means, error
 
@@ -89,28 +89,31 @@ def infer_steps(
     steps = Steps(*(each.copy() for each in previous))
     later_precision, later_score = filter_backward(precision, score, drift_variance + sum(steps[:2]))
     tail_variance = constants.STORE.jump_variance
-    for epoch in range(len(drift_variance)):
-        retention = 1 / (1 + precision[epoch] * variance)
-        mean, variance = retention * (mean + variance * score[epoch]), retention * variance + drift_variance[epoch]
-        retention = 1 / (1 + later_precision[epoch + 1] * variance)
-        step_precision = retention * later_precision[epoch + 1]
-        step_score = retention * (later_score[epoch + 1] - later_precision[epoch + 1] * mean)
+    for time_bin in range(len(drift_variance)):
+        retention = 1 / (1 + precision[time_bin] * variance)
+        mean, variance = (
+            retention * (mean + variance * score[time_bin]),
+            retention * variance + drift_variance[time_bin],
+        )
+        retention = 1 / (1 + later_precision[time_bin + 1] * variance)
+        step_precision = retention * later_precision[time_bin + 1]
+        step_score = retention * (later_score[time_bin + 1] - later_precision[time_bin + 1] * mean)
         narrow = compute_log_evidence(step_precision, step_score, _SHOCK_VARIANCES)
-        wide = compute_log_evidence(step_precision, step_score, tail_variance) + np.log(jump_odds[epoch] + 1e-300)
+        wide = compute_log_evidence(step_precision, step_score, tail_variance) + np.log(jump_odds[time_bin] + 1e-300)
         log_weight = np.logaddexp(narrow, wide).sum(axis=1)
-        log_weight[1:] += np.log(shock_odds[epoch] / (len(log_weight) - 1) + 1e-300)
+        log_weight[1:] += np.log(shock_odds[time_bin] / (len(log_weight) - 1) + 1e-300)
         weight = np.exp(log_weight - log_weight.max())
         weight /= weight.sum()
         probability = weight @ (0.5 + 0.5 * np.tanh((wide - narrow) / 2))
         # A change without any evidence is left out: it is too rare to be worth a share of every estimate's variance.
-        steps.shock_variance[epoch] = np.maximum(weight - shock_odds[epoch], 0.0) @ _SHOCK_VARIANCES
-        steps.jump_probability[epoch] = probability
-        probability = np.maximum(probability - jump_odds[epoch], 0.0)
+        steps.shock_variance[time_bin] = np.maximum(weight - shock_odds[time_bin], 0.0) @ _SHOCK_VARIANCES
+        steps.jump_probability[time_bin] = probability
+        probability = np.maximum(probability - jump_odds[time_bin], 0.0)
         # At this variance a Gaussian step has the mixture's posterior mean.
-        steps.jump_variance[epoch] = (
+        steps.jump_variance[time_bin] = (
             probability * tail_variance / (1 + (1 - probability) * step_precision * tail_variance)
         )
-        variance = variance + steps.shock_variance[epoch] + steps.jump_variance[epoch]
+        variance = variance + steps.shock_variance[time_bin] + steps.jump_variance[time_bin]
     return steps
 
 

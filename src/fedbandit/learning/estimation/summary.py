@@ -11,19 +11,15 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from fedbandit.learning.estimation import late_shares, reporting
 from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE, MIN_SHARE
-from fedbandit.learning.estimation.fit import Fit, WeightedRows, fit_delays, weigh_rows
+from fedbandit.learning.estimation.delay_series import INTERVAL_SD as INTERVAL_SD
+from fedbandit.learning.estimation.fit import Fit, WeightedRows, refit_delays, weigh_rows
 from fedbandit.learning.estimation.rows import Rows
-from fedbandit.learning.view import delay
 from fedbandit.learning.view.prior import Prior
 
-INTERVAL_SD = 1.96
-TAIL_PROBABILITY = 0.025
+_UNCERTAIN_ERROR = 0.1
 MIN_EVIDENCE_TRUST = 0.5
 """An offer or a segment has evidence once the trust of its rows adds up to this."""
-_CONFIRMING_INFORMATION = 100.0
-"""Rows with this many expected redemptions show a rate to 10%."""
 
 
 class RateSummary(NamedTuple):
@@ -42,9 +38,8 @@ class RateSummary(NamedTuple):
     """By offer, of the error that it shares with the offers of its window class."""
 
 
-def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int) -> RateSummary:
+def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int, now_s: float) -> RateSummary:
     rate, variance = np.array([each.mean_rate for each in priors]), np.array([each.mean_variance for each in priors])
-    rate /= fit.rate_factors  # `_compute_delay_factors` replaces those.
     factor = np.exp(INTERVAL_SD * np.sqrt(variance + fit.paths.level_variance))
     cells = rows.segments * rate.shape[1] + rows.offers
     row_trust = rows.trust * fit.availability.weights if len(cells) else rows.trust
@@ -57,7 +52,7 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     if not len(cells):
         return summary._replace(upper=np.minimum(summary.upper, 1.0))
 
-    weighted = weigh_rows(rows, fit.paths.find_epochs(rows.times_s), fit, store_count)
+    weighted = weigh_rows(rows, fit.paths.find_time_bins(rows.times_s), fit, store_count)
     observed, expected = (
         sum_by_index(cells, weighted.weight * each, *rate.shape) + 1e-12
         for each in (weighted.observed, weighted.expected)
@@ -69,16 +64,21 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     upper = np.where(own_lower > 1, np.maximum(upper, own_upper), upper)
     share_lower, share_upper = _bound_share_ratio(rows, weighted, rate.shape[1])
     lower, upper = lower / share_upper, upper / share_lower
-    (delay_lower, delay_factor, delay_upper), delay_log_sd, is_unreported = _compute_delay_factors(rows, weighted, fit)
-    lower = np.minimum(lower * delay_lower, _compute_confirmed_ratio(rows, weighted, fit))
-    rate = np.minimum(rate * delay_factor, 1.0)
+    # The newest rows may contradict the fitted curves, so their errors are not taken from the last refit.
+    delays = fit.delays if fit.delay_row_counts[0] == len(cells) else refit_delays(rows, fit, now_s)
+    errors = np.hypot(delays.class_errors, delays.offer_errors)
+    # The errors refer to the rates of that fit, which differ from the walks' as far as the delays are uncertain.
+    shift = np.log(delays.present_rates / rate.mean(axis=0))
+    errors += np.maximum([-shift, shift], 0.0) * np.minimum(errors.max(axis=0) / _UNCERTAIN_ERROR, 1.0)
+    lower_error = np.hypot(np.log(np.maximum(factor, 1 / np.maximum(lower, 1e-9))), errors[0])
+    upper_error = np.hypot(np.log(np.maximum(factor, upper)), errors[1])
+    is_unreported = _find_unreported_offers(rows, weighted, fit)
     return summary._replace(
         evidence_time_s=np.where(is_unreported, -np.inf, times_s),
         has_evidence=summary.has_evidence & ~is_unreported,
-        rate=rate,
-        lower=np.minimum(summary.rate * lower, np.minimum(rate, summary.rate) / factor),
-        upper=np.minimum(np.maximum(summary.rate * upper * delay_upper, np.maximum(rate, summary.rate) * factor), 1.0),
-        delay_log_sd=delay_log_sd,
+        lower=rate * (lower > 0) * np.exp(-lower_error),
+        upper=np.minimum(rate * np.exp(upper_error), 1.0),
+        delay_log_sd=delays.class_errors.max(axis=0) / INTERVAL_SD,
     )
 
 
@@ -86,21 +86,6 @@ def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray
     """Return the interval of the true rate over the fitted one. The weighted sums behave like Poisson counts."""
     error = INTERVAL_SD * np.sqrt(np.maximum(observed, expected))
     return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
-
-
-def _compute_confirmed_ratio(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
-    """Return, by offer, the rate that its rows with the longest waits have already shown, over the fitted one.
-
-    The rest is extrapolated by the delay's distribution, which does not hold for reports that arrive in batches.
-    """
-    cells, shape = rows.offers * delay.BIN_COUNT + rows.age_bins, fit.reported_shares.shape
-    observed, expected, complete = (
-        sum_by_index(cells, weighted.weight * each, *shape)[:, ::-1].cumsum(axis=1)
-        for each in (weighted.observed, weighted.expected, weighted.expected / fit.get_row_shares(rows))
-    )
-    is_enough = expected >= np.minimum(expected[:, -1:], _CONFIRMING_INFORMATION)
-    indexes = np.arange(shape[0]), is_enough.argmax(axis=1)
-    return np.asarray((np.maximum(observed[indexes], 0.0) + 1e-12) / (complete[indexes] + 1e-12))
 
 
 def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> tuple[FloatArray, FloatArray]:
@@ -115,31 +100,12 @@ def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> 
     return np.clip((counts - error) / expected, MIN_SHARE, 1.0), np.maximum(upper, 1.0)
 
 
-def _compute_delay_factors(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, FloatArray, BoolArray]:
-    """Return, by offer, the lower limit, the estimate and the upper limit of the delay's factor on the fitted rate.
-
-    The fit explains missing redemptions by a long delay. Here they can also be missing for good.
-    Also return `RateSummary.delay_log_sd`, and a mask of the offers whose rate is the prior's, because their rows were
-    sealed too early to show any.
-    """
-    shape, window_classes = fit.reported_shares.shape, fit.offers.window_classes
-    information = weighted.weight * weighted.expected * (rows.window_classes == window_classes[rows.offers])
-    seen = sum_by_index(rows.offers * delay.BIN_COUNT + rows.age_bins, information, *shape)
-    factors, log_sd, is_unreported = np.ones((3, shape[0])), np.zeros(shape[0]), np.zeros(shape[0], bool)
-    for window_class, (posterior, _, _) in fit_delays(rows, weighted, fit):
-        if len(indexes := np.flatnonzero((window_classes == window_class) & (seen.sum(axis=1) > 0))):
-            exposure = seen[indexes] / fit.class_shares[window_class]
-            weights = exposure / exposure.sum(axis=1, keepdims=True)
-            factors[:, indexes] = (weights @ fit.class_shares[window_class]) / [
-                reporting.compute_share_quantiles(posterior, weights, 1 - TAIL_PROBABILITY),
-                weights @ reporting.get_reported_shares(posterior),
-                reporting.compute_share_quantiles(posterior, weights, TAIL_PROBABILITY),
-            ]
-            log_range = np.log(factors[2, indexes] / factors[0, indexes]).mean()
-            log_sd[window_classes == window_class] = log_range / (2 * INTERVAL_SD)
-            lower, upper = late_shares.bound_share_ratios(fit.late_posterior[indexes], window_class, seen[indexes])
-            factors[::2, indexes] /= [upper, lower]
-            is_early = reporting.compute_share_quantiles(posterior, weights, 0.5) < MIN_RESOLVED_SHARE
-            total = (weighted.weight * weighted.expected)[np.isin(rows.offers, indexes)].sum()
-            is_unreported[indexes] = is_early & (total < INTERVAL_SD**2)
-    return factors, log_sd, is_unreported
+def _find_unreported_offers(rows: Rows, weighted: WeightedRows, fit: Fit) -> BoolArray:
+    """Return a mask of the offers whose rate is the prior's, because their class's rows were sealed too early."""
+    classes, weights = fit.offers.window_classes, rows.trust * rows.decisions
+    shares = np.where(rows.ages_s < fit.offers.window_s[rows.offers], fit.row_shares, 1.0)
+    reported, total, information = (
+        sum_by_index(classes[rows.offers], each, classes.max() + 1)[classes]
+        for each in (weights * shares, weights, weighted.weight * weighted.expected)
+    )
+    return np.asarray((reported < MIN_RESOLVED_SHARE * total) & (information < INTERVAL_SD**2))

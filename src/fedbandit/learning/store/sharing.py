@@ -100,8 +100,10 @@ class SharingPolicy:
         rates = usable_share * (checkouts + 1) / (duration_s + 1)
         can_start = (self.allowance[stores] > 0) & (has_keyless_budget | ~is_final)
         can_start &= self.checkout_count[stores] >= MIN_OBSERVED_CHECKOUT_COUNT
-        for index, demand in enumerate(demands):
-            slot_ids = lottery.get_slot_ids(self._store_keys[stores], now_s, demand.slot_exponent)
+        for index, demand in sorted(enumerate(demands), key=lambda item: item[0] < lottery.FIRST_ANCHOR_INDEX):
+            if not (demand.panel_probability or demand.final_probability):
+                continue
+            slot_ids = lottery.get_slot_ids(self._store_keys[stores], now_s, demand.slot_exponent, index)
             probability = np.where(is_final, demand.final_probability, demand.panel_probability)
             is_drawn = can_start & (lottery.draw_panel_numbers(self._store_keys[stores], slot_ids) < probability)
             if is_drawn.any() and (demand.weight > 0).any():
@@ -161,7 +163,8 @@ class SharingPolicy:
         """Waits vary between stores, so that the chain can learn the delays. Early decisions have waited already."""
         draws = lottery.draw_wait_numbers(self._store_keys[stores], self.slot_id[stores])
         wait_s = typical_s * constants.WAIT_SPREAD ** (2 * draws - 1)
-        return np.asarray(np.minimum(wait_s**2 / (wait_s + self.plan_s[stores] / 2 + 1e-9), lottery.MAX_WAIT_S))
+        wait_s = wait_s**2 / (wait_s + self.plan_s[stores] / 2 + 1e-9)
+        return np.minimum(np.where(lottery.is_anchor_slot(self.slot_id[stores]), typical_s, wait_s), lottery.MAX_WAIT_S)
 
     def update_waits(self, stores: IntArray, demands: Sequence[Demand], offer_numbers: IntArray, now_s: float) -> None:
         """Give the plans of `stores` the waits of a newer view. `offer_numbers` is ascending.
@@ -169,6 +172,7 @@ class SharingPolicy:
         Once the first increments of a panel have shown that redemptions are late, the others wait for them.
         """
         if demands and len(offer_numbers):
+            stores = stores[~lottery.is_anchor_slot(self.slot_id[stores])]
             offers = self.offers[stores]
             indexes = np.searchsorted(offer_numbers[:-1], offers)
             is_known = offer_numbers[indexes] == offers

@@ -12,11 +12,14 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 
 KeyArray = NDArray[np.uint64]
 
-MAX_DEMAND_COUNT = 2
+MAX_DEMAND_COUNT = 4
+FIRST_ANCHOR_INDEX = 2
+"""The demands from this index on are anchors: each member waits for all of `wait_s`, whatever later views say."""
+_ANCHOR_SHIFT = 48
 MAX_RUN_COUNT = 64
 MAX_RUN_LENGTH = 20_000
 MAX_WAIT_S = 35 * 86_400.0
@@ -60,14 +63,24 @@ def compute_store_key(store_id: str) -> int:
     return int.from_bytes(hashlib.blake2b(store_id.encode(), digest_size=8).digest())
 
 
-def get_slot_ids(store_keys: KeyArray, time_s: float, slot_exponent: int) -> IntArray:
-    """Return odd multiples of the slot's length, so that an ID gives both length and time. Stores differ in phase."""
+def get_slot_ids(store_keys: KeyArray, time_s: float, slot_exponent: int, demand_index: int = 0) -> IntArray:
+    """Return odd multiples of the slot's length, so that an ID gives both length and time. Stores differ in phase.
+
+    The highest bits tell an anchor's slots from those of the other demands.
+    """
+    tag = max(demand_index + 1 - FIRST_ANCHOR_INDEX, 0) << _ANCHOR_SHIFT
     phase = _draw_uniform(store_keys, np.zeros(1, np.int64), _PHASE_SALT)
-    return np.asarray((2 * (max(time_s, 0.0) / 2**slot_exponent + phase).astype(np.int64) + 1) << slot_exponent)
+    return np.asarray(((2 * (max(time_s, 0.0) / 2**slot_exponent + phase).astype(np.int64) + 1) << slot_exponent) + tag)
+
+
+def is_anchor_slot(slot_ids: IntArray) -> BoolArray:
+    return slot_ids >> _ANCHOR_SHIFT > 0
 
 
 def get_slot_spans_s(slot_ids: IntArray) -> tuple[FloatArray, FloatArray]:
     """Return the earliest and the latest time at which any store is in each slot."""
+    tags = np.clip(slot_ids >> _ANCHOR_SHIFT, 0, MAX_DEMAND_COUNT - FIRST_ANCHOR_INDEX)
+    slot_ids = slot_ids - (tags << _ANCHOR_SHIFT)
     length_s = slot_ids & -slot_ids
     return (slot_ids - 3 * length_s) / 2, (slot_ids + length_s) / 2
 

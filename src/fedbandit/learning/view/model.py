@@ -19,7 +19,7 @@ from msgspec import Meta
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.view import demand as demands
 from fedbandit.learning.view import prior as priors
-from fedbandit.learning.view.demand import MAX_DEMAND_COUNT, Demand
+from fedbandit.learning.view.demand import FIRST_ANCHOR_INDEX, MAX_DEMAND_COUNT, Demand
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, Prior
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
@@ -37,7 +37,7 @@ class SegmentModel:
     """Ascending. The arrays of `prior` and `demands` follow them."""
     prior: Prior
     demands: tuple[Demand, ...]
-    """In order of priority."""
+    """Probes, the survey, and anchors. A store serves anchors first, and otherwise follows this order."""
     download_interval_s: float
 
     def get_prior(self, offer_numbers: IntArray, default: Prior) -> Prior:
@@ -125,14 +125,14 @@ class _WireDemand(msgspec.Struct, frozen=True, array_like=True):
 class _WireModel(msgspec.Struct, frozen=True, array_like=True):
     format_version: Literal[6]
     time_s: Seconds
-    epoch_start_s: Annotated[list[int], Meta(min_length=1, max_length=priors.MAX_EPOCH_COUNT)]
+    bin_start_s: Annotated[list[int], Meta(min_length=1, max_length=priors.MAX_TIME_BIN_COUNT)]
     level_variance: Annotated[float, Meta(ge=0, le=MAX_VARIANCE)]
     drift_variance_per_day: _Fraction
     level_drift_variance_per_day: _Fraction
     rise_hazard_per_day: _Fraction
     tail_share: _Fraction
     download_interval_s: Annotated[float, Meta(ge=MIN_DOWNLOAD_INTERVAL_S, le=MAX_DOWNLOAD_INTERVAL_S)]
-    demands: Annotated[list[_WireDemand], Meta(max_length=MAX_DEMAND_COUNT)]
+    demands: Annotated[list[_WireDemand], Meta(max_length=FIRST_ANCHOR_INDEX)]
     offer_count: Annotated[int, Meta(ge=0, le=MAX_OFFER_COUNT)]
     factor_count: Annotated[int, Meta(ge=0, le=priors.MAX_FACTOR_COUNT)]
     cycle_count: Annotated[int, Meta(ge=0, le=priors.MAX_CYCLE_COUNT)]
@@ -140,6 +140,8 @@ class _WireModel(msgspec.Struct, frozen=True, array_like=True):
     """The offer numbers' differences, then each array of `_SCALES`, as 32-bit integers in byte planes."""
     delay_columns: bytes = b""
     """The same for `_DELAY_SCALES`. Release 0.3 wrote none."""
+    anchors: Annotated[list[_WireDemand], Meta(max_length=MAX_DEMAND_COUNT - FIRST_ANCHOR_INDEX)] = []
+    anchor_columns: bytes = b""
 
 
 def _compress_columns(columns: Iterable[IntArray]) -> bytes:
@@ -169,6 +171,8 @@ def encode_model(model: SegmentModel) -> bytes:
         name: scale.quantize(arrays[name] if name in arrays else getattr(prior, name))
         for name, scale in _SCALES.items()
     }
+    anchor_codes = [codes[name][FIRST_ANCHOR_INDEX:] for name in demands.OFFER_FIELDS]
+    codes |= {name: codes[name][:FIRST_ANCHOR_INDEX] for name in demands.OFFER_FIELDS}
     codes["log_path"] = np.diff(codes["log_path"], axis=0, prepend=0)
     wire_demands = [
         _WireDemand(
@@ -184,19 +188,21 @@ def encode_model(model: SegmentModel) -> bytes:
         _WireModel(
             FORMAT_VERSION,
             float(prior.time_s),
-            [int(time_s) for time_s in prior.epoch_start_s],
+            [int(time_s) for time_s in prior.bin_start_s],
             min(float(prior.level_variance), MAX_VARIANCE),
             min(float(prior.drift_variance_per_day), 1.0),
             min(float(prior.level_drift_variance_per_day), 1.0),
             min(float(prior.rise_hazard_per_day), 1.0),
             min(float(prior.tail_share), 1.0),
             float(model.download_interval_s),
-            wire_demands,
+            wire_demands[:FIRST_ANCHOR_INDEX],
             len(model.offer_numbers),
             len(prior.loadings),
             len(prior.cycle_profile),
             _compress_columns([np.diff(model.offer_numbers, prepend=0), *codes.values()]),
             _compress_columns(scale.quantize(getattr(prior, name)) for name, scale in _DELAY_SCALES.items()),
+            wire_demands[FIRST_ANCHOR_INDEX:],
+            _compress_columns(anchor_codes),
         )
     )
 
@@ -204,25 +210,30 @@ def encode_model(model: SegmentModel) -> bytes:
 def decode_model(data: bytes) -> SegmentModel:
     """Raise `ProtocolError` if `data` is malformed or of another version."""
     wire = decode_message(data, _WireModel)
-    count, epoch_start_s = wire.offer_count, np.array(wire.epoch_start_s, float)
+    count, bin_start_s = wire.offer_count, np.array(wire.bin_start_s, float)
     shapes: dict[str, tuple[int, ...]] = dict.fromkeys(["offer_numbers", *_SCALES], (count,))
-    shapes["log_path"], shapes["loadings"] = (len(epoch_start_s), count), (wire.factor_count, count)
+    shapes["log_path"], shapes["loadings"] = (len(bin_start_s), count), (wire.factor_count, count)
     shapes["cycle_loadings"], shapes["cycle_profile"] = (wire.cycle_count, count), (wire.cycle_count, HOURS_PER_WEEK)
     shapes |= dict.fromkeys(demands.OFFER_FIELDS, (len(wire.demands), count))
     codes = _decompress_columns(wire.columns, shapes)
+    if wire.anchors:
+        anchor_codes = _decompress_columns(
+            wire.anchor_columns, dict.fromkeys(demands.OFFER_FIELDS, (len(wire.anchors), count))
+        )
+        codes |= {name: np.vstack([codes[name], each]) for name, each in anchor_codes.items()}
     offer_numbers, codes["log_path"] = codes["offer_numbers"].cumsum(), codes["log_path"].cumsum(axis=0)
-    if (np.diff(offer_numbers, prepend=-1) <= 0).any() or (np.diff(epoch_start_s) < 0).any():
-        raise ProtocolError("invalid model: offer_numbers or epoch_start_s is not ascending")
+    if (np.diff(offer_numbers, prepend=-1) <= 0).any() or (np.diff(bin_start_s) < 0).any():
+        raise ProtocolError("invalid model: offer_numbers or bin_start_s is not ascending")
     arrays = {name: scale.restore(codes[name]) for name, scale in _SCALES.items()}
     arrays |= priors.create_default_delays(count)
     if wire.delay_columns:
         codes = _decompress_columns(wire.delay_columns, dict.fromkeys(_DELAY_SCALES, (count,)))
         arrays |= {name: scale.restore(codes[name]) for name, scale in _DELAY_SCALES.items()}
-    columns = zip(wire.demands, *(arrays.pop(name) for name in demands.OFFER_FIELDS), strict=True)
+    columns = zip(wire.demands + wire.anchors, *(arrays.pop(name) for name in demands.OFFER_FIELDS), strict=True)
     decoded_demands = tuple(Demand(*msgspec.structs.astuple(each), *rows) for each, *rows in columns)
     prior = Prior(
         time_s=wire.time_s,
-        epoch_start_s=epoch_start_s,
+        bin_start_s=bin_start_s,
         level_variance=wire.level_variance,
         drift_variance_per_day=wire.drift_variance_per_day,
         level_drift_variance_per_day=wire.level_drift_variance_per_day,

@@ -14,7 +14,8 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray
 
-MAX_EPOCH_COUNT = 26
+MAX_TIME_BIN_COUNT = 26
+MAX_EPOCH_COUNT = MAX_TIME_BIN_COUNT
 MAX_FACTOR_COUNT = 8
 MAX_CYCLE_COUNT = 4
 HOURS_PER_WEEK = 168
@@ -25,9 +26,9 @@ class Prior:
     """One segment's prior at `time_s`. The last axis of every array but two runs over the offers.
 
     Attributes:
-        epoch_start_s: Ascending. The path is constant within an epoch. The last epoch includes the future.
-        log_path: By epoch, the log of the mean rate over stores, without the cycle, zeros and outliers.
-        mean_variance: The error variance of the path's last epoch.
+        bin_start_s: Ascending. The path is constant within a time bin. The last time bin includes the future.
+        log_path: By time bin, the log of the mean rate over stores, without the cycle, zeros and outliers.
+        mean_variance: The error variance of the path's last time bin.
         pending_variance: The part of that error which the chain is about to remove, so that no store explores for it.
         store_variance: The variance of the store-offer effect.
         zero_probability: That a store's rate is about 0.
@@ -46,7 +47,7 @@ class Prior:
     """
 
     time_s: float
-    epoch_start_s: FloatArray
+    bin_start_s: FloatArray
     log_path: FloatArray
     mean_variance: FloatArray
     pending_variance: FloatArray
@@ -66,6 +67,10 @@ class Prior:
     rise_hazard_per_day: float
     tail_share: float
     is_from_view: bool = True
+
+    @property
+    def epoch_start_s(self) -> FloatArray:
+        return self.bin_start_s
 
     @property
     def mean_rate(self) -> FloatArray:
@@ -118,7 +123,7 @@ def create_default_prior(values: FloatArray, prior_rates: FloatArray, time_s: fl
     ones, loadings = np.ones(len(values)), constants.VALUE_SLOPE_SD * center_log_values(values)
     return Prior(
         time_s=time_s,
-        epoch_start_s=np.zeros(1),
+        bin_start_s=np.zeros(1),
         log_path=(get_initial_log_rates(values, prior_rates) + loadings**2 / 2)[None],
         mean_variance=constants.OFFER_VARIANCE * ones,
         pending_variance=0 * ones,

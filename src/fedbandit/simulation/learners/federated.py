@@ -10,7 +10,7 @@ from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.learning.store.downloads import DOWNLOAD_BURST, MAX_DOWNLOADS_PER_DAY
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, SharingPolicy, may_start_plan, split_cost
-from fedbandit.learning.view.model import SegmentModel
+from fedbandit.learning.view.model import MIN_DOWNLOAD_INTERVAL_S, SegmentModel
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
@@ -143,15 +143,21 @@ class FederatedLearner(Learner):
             coordinator.update_models(now_s)
             if coordinator.estimate is not None:
                 request = coordinator.estimate.request
-                interval_s = min(ESTIMATE_INTERVAL_SHARE * request.response_s, 3 * request.download_interval_s - 15)
+                interval_s = min(ESTIMATE_INTERVAL_SHARE * request.response_s, 3 * self._get_download_interval_s() - 15)
                 self._next_estimate_s = now_s + self._settings.step_scale * interval_s
+
+    def _get_download_interval_s(self) -> float:
+        """Stores hold their downloads until the first model with evidence, which frequent polls stand for."""
+        estimate = self.coordinator.estimate
+        has_evidence = estimate is not None and estimate.fit.refit_row_count > 0
+        return estimate.request.download_interval_s if estimate and has_evidence else MIN_DOWNLOAD_INTERVAL_S
 
     def _download_views(self, step: Step, acknowledged: IntArray) -> None:
         now_s, coordinator = step.start_s, self.coordinator
         if coordinator.estimate is None:
             return
         models = coordinator.estimate.models
-        interval_s = max(models[0].download_interval_s, self._settings.min_download_interval_s)
+        interval_s = max(self._get_download_interval_s(), self._settings.min_download_interval_s)
         due = np.flatnonzero((self._next_download_s <= now_s) & step.online)
         # A client's token bucket limits its downloads, which matters while a chain waits for its first checkout.
         allowance = self._download_allowance[int(now_s // DAY_S)]
