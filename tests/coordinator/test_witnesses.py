@@ -54,6 +54,13 @@ def test_witness_exposes_a_shorter_log_only_in_its_own_epoch():
     assert find_rollback(old.state, "a", take_witness(current), KEY) is None
 
 
+def test_witness_of_a_later_epoch_names_the_option_without_which_a_restore_can_stop_again():
+    current = InMemoryCoordinator()
+    current.restore_backup(current.create_backup())
+    evidence = find_rollback(InMemoryCoordinator().state, "a", take_witness(current), KEY)
+    assert f"--min-epoch {current.state.version.epoch + 1}" in evidence
+
+
 def test_witness_of_another_store_or_cluster_proves_nothing():
     coordinator = InMemoryCoordinator()
     coordinator.exchange(seal_increment("a", 1))

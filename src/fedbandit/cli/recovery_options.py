@@ -53,7 +53,7 @@ _OPTIONS = (
         "--min-epoch",
         type=click.IntRange(0, 2**52),
         default=0,
-        help="Give one above the epoch in a store's last_error if that calls the replies older.",
+        help="Give one above the epoch that a store has seen, if `status` or a store's last_error names one.",
     ),
     click.option(
         "--applied-changes",

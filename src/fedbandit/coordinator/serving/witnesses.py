@@ -35,7 +35,8 @@ def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key:
     if witness.version.epoch < version.epoch:
         return None
     if witness.version.epoch > version.epoch:
-        evidence = f"epoch {witness.version.epoch}, and the log is of epoch {version.epoch}"
+        epoch = witness.version.epoch
+        evidence = f"epoch {epoch}, and the log is of epoch {version.epoch} (pass --min-epoch {epoch + 1})"
     elif account is not None and witness.merged_count > account.merged_count:
         evidence = f"{witness.merged_count} of its increments, and the log has {account.merged_count}"
     elif witness.change_count > state.change_count:
