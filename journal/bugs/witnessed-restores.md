@@ -39,6 +39,8 @@ An independent tester (a model) traced the violations that all checkers found in
 
 All checkers then passed 240 histories. With link faults and crashes, 2 of 123 more failed P1: a store had missed an acknowledgement, and after the restore
 its upload was refused as `conflict`. To the store that increment was never saved, so the checkers excuse it unless it was sent as a resend. 240 of those then passed.
+A run of real processes with only restores and copies found a last error of a checker. It expected a wiped store that had waited for a new period to have charged the cost of
+grants that no ledger had.
 
 **An interrupted import** had recorded its tokens, so its repetition confirmed no store, and kept the files of a lost enrolment. `tokens.sqlite` now
 lists the tokens that no file has held. A store with only such tokens is confirmed before its first file is written. The same list names the stores that an interrupted rotation has not reached.

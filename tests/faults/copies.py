@@ -79,14 +79,23 @@ class Copies:
 
     def is_first_granted_after(self, digest: bytes, upload: Exchange) -> bool:
         """Return whether `digest` got its grant in a later epoch than every one that preceded `upload` of its bytes."""
-        upload_grants = self._grants.get(compute_digest(upload.request.sealed_bytes), [])
-        epochs = [
-            grant.version.epoch for grant in upload_grants if grant.returned and grant.received_s < upload.sent.time_s
-        ]
-        return (
-            bool(epochs)
-            and digest in self._grants
-            and all(each.version.epoch > max(epochs) for each in self._grants[digest])
+        version, grants = self._find_grant_version(upload), self._grants.get(digest, [])
+        return bool(version and grants) and all(each.version.epoch > version.epoch for each in grants)
+
+    def has_unknown_cost(self, digest: bytes, upload: Exchange) -> bool:
+        """Return whether `digest` is another copy's, and missing from the restored ledger that granted `upload`."""
+        version, grants = self._find_grant_version(upload), self._grants.get(digest, [])
+        if (
+            not version
+            or version.epoch not in self._restores
+            or digest in self.list_reservations(upload.header.lineage)
+        ):
+            return False
+        return bool(grants) and not any(
+            each.version <= version
+            if each.version.epoch == version.epoch
+            else self._includes_version(version.epoch, each.version)
+            for each in grants
         )
 
     def is_hidden(self, digest: bytes, lineage: str) -> bool:
@@ -111,6 +120,13 @@ class Copies:
             self.is_hidden(digest, other.header.lineage) or self.is_hidden(other.reply.digest, grant.header.lineage)
             for other, *_ in self._grants.values()
             if (other.store_id, other.reply.sequence) == (grant.store_id, grant.reply.sequence) and other is not grant
+        )
+
+    def _find_grant_version(self, upload: Exchange) -> ViewVersion | None:
+        """Return the version of the last grant that preceded `upload` of its bytes."""
+        grants = self._grants.get(compute_digest(upload.request.sealed_bytes), [])
+        return max(
+            (each.version for each in grants if each.returned and each.received_s < upload.sent.time_s), default=None
         )
 
     def _is_refused_while_pending(self, sealed: SealedIncrement) -> bool:

@@ -335,6 +335,17 @@ def test_increment_whose_acknowledgement_was_lost_may_be_refused_once_a_snapshot
     machine.teardown()
 
 
+def test_wiped_store_may_share_a_period_after_a_restore_without_the_cost_of_its_lost_grants():
+    machine = CopiedStoreAndRestoredCoordinatorMachine()
+    store, backup = machine.get_store(4), machine.simulation.back_up_coordinator()
+    upload_increments(store, 3)
+    machine.simulation.restore_coordinator(backup)
+    machine.start_copy(store.enrolment, None, is_clone=False, is_snapshot=False)
+    assert machine.stores[-1].run_steps([Delivery.NORMAL] * 8).acknowledged_sequence == 0
+    assert machine.stores[-1].run_steps([Delivery.NORMAL] * 100, step_s=3_600).acknowledged_sequence > 0
+    machine.teardown()
+
+
 def test_snapshot_that_then_loses_its_database_misses_only_the_grants_that_no_record_shows():
     machine = CopiedStoreAndRestoredCoordinatorMachine()
     machine.stores[0].run_steps([Delivery.NORMAL] * 4)

@@ -10,7 +10,7 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
 from tests.faults.copies import Copies
-from tests.faults.history import History, SealedIncrement, group_by
+from tests.faults.history import Exchange, History, SealedIncrement, group_by
 from tests.faults.planner import (
     KEYLESS_OFFER_ID,
     MAX_DECISIONS_PER_OFFER,
@@ -106,7 +106,7 @@ def _list_cost_limits(history: History, copies: Copies, increments: list[SealedI
 def _find_total_excess(
     copies: Copies, charged: list[tuple[SealedIncrement, int]], limits: dict[bytes, int]
 ) -> Iterator[str]:
-    """See `_sum_later_grants` for the increments that do not count."""
+    """What a restored coordinator has given to a copy after the grant of an increment does not count for that one."""
     total, ordered = 0, sorted(charged, key=lambda pair: pair[0].increment.sequence)
     for index, (sealed, cost) in enumerate(ordered):
         total += cost
@@ -186,22 +186,26 @@ def check_budget_is_charged_before_upload(history: History) -> Iterator[str]:
                 upload = sealed.uploads[0]
                 charged_cost = upload.sent.charged_cost if upload.header.lineage == lineage else None
                 if charged_cost is not None and charged_cost < sent_cost:
-                    expected_cost = sent_cost - _sum_later_grants(copies, ordered[:index], sealed)
+                    is_renewing = history.stores[store_id].renew_every_days is not None
+                    expected_cost = sent_cost - _sum_unseen_grants(copies, ordered[:index], upload, is_renewing)
                     if charged_cost < expected_cost:
                         yield f"{store_id} had charged {charged_cost} of {expected_cost} when it sent {sealed}"
 
 
-def _sum_later_grants(copies: Copies, increments: list[SealedIncrement], sealed: SealedIncrement) -> int:
-    """Return the cost of the `increments` that a restored coordinator gave to a copy after the grant of `sealed`.
+def _sum_unseen_grants(copies: Copies, increments: list[SealedIncrement], upload: Exchange, is_renewing: bool) -> int:
+    """Return the cost of the `increments` of other copies that no ledger can have shown before `upload`.
 
-    A store that holds a grant uploads without another request, so no ledger has shown it those.
+    A store that holds a grant uploads without another request, also if a restored coordinator has since given grants to
+    a copy. For a lost grant it spends a whole period, not a cost, which `check_budget_is_never_exceeded` checks.
     """
-    upload = sealed.uploads[0]
     return sum(
         each.increment.cost
         for each in increments
-        if copies.is_first_granted_after(each.digest, upload)
-        and not copies.is_hidden(each.digest, upload.header.lineage)
+        if not copies.is_hidden(each.digest, upload.header.lineage)
+        and (
+            copies.is_first_granted_after(each.digest, upload)
+            or (is_renewing and copies.has_unknown_cost(each.digest, upload))
+        )
     )
 
 
