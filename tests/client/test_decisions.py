@@ -174,6 +174,15 @@ def test_late_redemptions_teach_the_learner(store):
     assert list_ranking(store)[0] == "cheese"
 
 
+def test_evidence_keeps_its_date_across_a_downtime_of_five_days(store):
+    store.run_for(1)
+    store.serve_customers(50)
+    store.skip_time(61)
+    store.reboot_machine(5 * DAY_S)
+    store.skip_time(61)
+    assert store.client._decider._learner._store[layout.BUCKET_START_S] == pytest.approx(START_S, abs=HOUR_S)
+
+
 def test_decisions_of_a_terminal_teach_the_learner_across_a_crash(store):
     for index, (stem, offer_id) in enumerate(zip(generate_id_stems(), OFFER_IDS * 400, strict=False)):
         decision_id = store.client.import_decision(OfflineDecision.parse_id(stem + offer_id))

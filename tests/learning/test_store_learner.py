@@ -173,6 +173,38 @@ def test_corrected_clock_keeps_the_evidence(offset_s):
     assert store.estimated_rates == pytest.approx(expected, rel=0.1)
 
 
+@pytest.mark.parametrize("wall_offset_s", [5 * DAY_S, 10 * 365 * DAY_S], ids=["right wall clock", "wrong wall clock"])
+def test_evidence_from_before_a_long_downtime_keeps_its_date(wall_offset_s):
+    """The view shows that the store's best offer has fallen during the downtime. A late report finds its bucket."""
+    store, now_s = LoneStore([0.2, 0.1]), START_S + 40_000 + 5 * DAY_S
+    store.learner.set_clock_offset(0.0)
+    store.serve_checkouts(4_000, offers=[0, 1])
+    for offset_s in (wall_offset_s, 5 * DAY_S):
+        store.learner.set_clock_offset(offset_s, downtime_end_s=store.now_s)
+        store.learner.advance(store.now_s + offset_s)
+    store.learner = learner = StoreLearner.load(store.learner.dump())
+    old_redeemed = read_table(learner)[layout.REDEEMED, 0]
+    learner.add_redemption("0", START_S + 1, None)
+    assert read_table(learner)[layout.REDEEMED, 0] > old_redeemed
+    path = {"bin_start_s": np.array([0, now_s - 2 * DAY_S]), "log_path": np.log([[0.2, 0.1], [0.02, 0.1]])}
+    learner.set_offers(store.catalogue, create_precise_model([0.02, 0.1], now_s, **path), now_s)
+    learner.advance(now_s)
+    assert store.estimated_rates == pytest.approx([0.02, 0.1], rel=0.25)
+
+
+def test_niche_of_one_offer_makes_stores_test_the_others():
+    shares = []
+    for seed in range(6):
+        store = LoneStore([0.2, 0.02, 0.08], seed=seed)
+        for _ in range(3):
+            probability = np.array([1e-7, 0.05, 1e-7])
+            model = create_precise_model([0.02, 0.02, 0.08], store.now_s, outlier_probability=probability)
+            store.learner.set_offers(store.catalogue, model, store.now_s)
+            served = store.serve_checkouts(1800, interval_s=2.0)
+        shares.append((served == 0).mean())
+    assert np.mean(shares) > 0.8, shares
+
+
 def test_loaded_learner_continues_as_the_original():
     original, copy = (LoneStore([0.05, 0.1, 0.2], HOUR_S, outcome_window_s=DAY_S) for _ in range(2))
     for store in (original, copy):

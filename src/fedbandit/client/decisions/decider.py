@@ -476,8 +476,13 @@ class Decider:
         if not self._active_since_s <= campaign_s < self._active_until_s:
             self._set_offers(campaign_s)
         self._open.windows_s = self._all_windows_s
-        self._learner.set_clock_offset(self._timeline.campaign_offset_s)
+        self._set_learner_clock()
         self._learner.advance(campaign_s)
+
+    def _set_learner_clock(self) -> None:
+        timeline = self._timeline
+        downtime_end_s = timeline.get_elapsed_s() if timeline.missing_s > 0 else None
+        self._learner.set_clock_offset(timeline.campaign_offset_s, downtime_end_s)
 
     def _get_catalogue(self) -> Catalogue:
         return self._initial_catalogue if self.view is None else self.view.catalogue
@@ -497,7 +502,7 @@ class Decider:
 
     def _set_offers(self, campaign_s: float) -> None:
         """Make the learner, the planner and `_windows_s` agree on the offers that are active at `campaign_s`."""
-        view, timeline = self.view, self._timeline
+        view = self.view
         catalogue, model = self._get_catalogue(), None if view is None else view.model
         if self._latest_catalogue is not None:
             catalogue = restrict_catalogue(catalogue, self._latest_catalogue.catalogue)
@@ -519,7 +524,7 @@ class Decider:
             return
         self.offers_revision += 1
         self._applied, self._offers = (catalogue, model), {offer.offer_id: offer for offer in offers}
-        self._learner.set_clock_offset(timeline.campaign_offset_s)
+        self._set_learner_clock()
         self._learner.set_offers(catalogue, model, campaign_s)
         prior_values = self._learner.prior_values
         self._public_ranking = sorted(prior_values, key=prior_values.__getitem__, reverse=True)

@@ -22,6 +22,7 @@ from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import HOUR_S
 from fedbandit.protocol.errors import ProtocolError
 
 STATE_FORMAT_VERSION = 5
@@ -30,7 +31,19 @@ MIN_RELATIVE_VALUE = 1e-4
 RETIRED_OFFER_COUNT = 1000
 """At least this many of the offers that last left the catalogue keep their evidence. Each adds time to a refresh."""
 _NO_OFFER_NUMBER = -1
+_MIN_DOWNTIME_S = HOUR_S  # A smaller step is a correction of the clock.
 _TIME_ENTRIES = [layout.REFRESH_TIME_S, *range(layout.BUCKET_START_S, layout.BUCKET_CHECKOUT_COUNT)]
+
+
+class _Downtime(NamedTuple):
+    """The last time that the clock of decisions has missed. `end_s` is on that clock."""
+
+    end_s: float = 0.0
+    duration_s: float = 0.0
+
+    def get_middle_s(self, clock_offset_s: float) -> float:
+        """Return a campaign time that separates the times before it from those after it."""
+        return self.end_s + clock_offset_s - self.duration_s / 2
 
 
 class _StoredState(msgspec.Struct, array_like=True):
@@ -41,6 +54,7 @@ class _StoredState(msgspec.Struct, array_like=True):
     delay_histograms: bytes = b""
     """Only format 4 has them."""
     clock_offset_s: float | None = None
+    downtime: _Downtime = _Downtime()
 
 
 class _OfferGroup(NamedTuple):
@@ -78,6 +92,7 @@ class StoreLearner:
     def __init__(self, now_s: float) -> None:
         self._store, self._table = layout.create_store_vector(now_s), layout.create_offer_table(0)
         self._clock_offset_s: float | None = None
+        self._downtime = _Downtime()
         self._new_checkout_count = 0
         self._last_bucket_start_s = now_s
         self._groups: list[_OfferGroup] = []
@@ -96,10 +111,20 @@ class StoreLearner:
         """The posterior mean of each offer's redemption rate at the last refresh, without its cycle."""
         return dict(zip(self.ranking.columns, self._table[layout.RATE].tolist(), strict=True))
 
-    def set_clock_offset(self, offset_s: float) -> None:
-        """Set campaign time minus the clock of `decision_s`. Evidence keeps its age when the offset changes."""
-        if self._clock_offset_s is not None and offset_s != self._clock_offset_s:
-            self._store[_TIME_ENTRIES] += offset_s - self._clock_offset_s
+    def set_clock_offset(self, offset_s: float, downtime_end_s: float | None = None) -> None:
+        """Set campaign time minus the clock of `decision_s`. Evidence keeps its age when that corrects a clock.
+
+        With `downtime_end_s`, on that clock, a larger offset is time that it has missed, so evidence keeps its date.
+        """
+        if self._clock_offset_s is not None and (step_s := offset_s - self._clock_offset_s):
+            if downtime_end_s is not None and step_s >= _MIN_DOWNTIME_S:
+                self._downtime = _Downtime(downtime_end_s, step_s)
+            else:
+                # A step back first undoes the downtime, which a wrong wall clock may have shown.
+                undone_s = min(-step_s, self._downtime.duration_s) if step_s <= -_MIN_DOWNTIME_S else 0.0
+                is_earlier = self._store[_TIME_ENTRIES] < self._downtime.get_middle_s(self._clock_offset_s)
+                self._store[_TIME_ENTRIES] += step_s + undone_s * is_earlier
+                self._downtime = _Downtime(self._downtime.end_s, self._downtime.duration_s - undone_s)
         self._clock_offset_s = offset_s
         self._update_last_bucket_start()
 
@@ -149,7 +174,7 @@ class StoreLearner:
         if decision_s >= self._last_bucket_start_s:
             self.ranking.remove_decision(column)
         else:
-            layout.remove_decision(self._table, self._store, column, decision_s + (self._clock_offset_s or 0.0))
+            layout.remove_decision(self._table, self._store, column, self._get_campaign_s(decision_s))
 
     def add_redemption(self, offer_id: str, decision_s: float, delay_bin: int | None) -> None:
         """`delay_bin` is the bin of `view.delay` that holds the time from the decision to this report, if known."""
@@ -160,7 +185,7 @@ class StoreLearner:
         if decision_s >= self._last_bucket_start_s:
             self.ranking.add_redemption(column)
         else:
-            campaign_s = np.array([decision_s + (self._clock_offset_s or 0.0)])
+            campaign_s = np.array([self._get_campaign_s(decision_s)])
             layout.add_redemptions(self._table[None], self._store[None], np.array([0]), np.array([column]), campaign_s)
 
     def advance(self, now_s: float) -> None:
@@ -186,7 +211,7 @@ class StoreLearner:
         self._copy_counts()
         table, store = self._table.astype("<f4").tobytes(), self._store.astype("<f8").tobytes()
         return msgspec.msgpack.encode(
-            _StoredState(STATE_FORMAT_VERSION, self.offer_ids, table, store, clock_offset_s=self._clock_offset_s)
+            _StoredState(STATE_FORMAT_VERSION, self.offer_ids, table, store, b"", self._clock_offset_s, self._downtime)
         )
 
     @classmethod
@@ -217,7 +242,7 @@ class StoreLearner:
             raise ProtocolError(f"invalid learner state: {error}") from error
         learner = cls(0.0)
         learner._table, learner._store = table, store
-        learner._clock_offset_s = state.clock_offset_s
+        learner._clock_offset_s, learner._downtime = state.clock_offset_s, state.downtime
         learner._new_checkout_count = int(store[layout.NEW_CHECKOUT_COUNT])
         learner._update_last_bucket_start()
         learner.ranking = Ranking(state.offer_ids, table, np.zeros(offer_count))
@@ -255,7 +280,14 @@ class StoreLearner:
 
     def _update_last_bucket_start(self) -> None:
         start_s = float(self._store[layout.BUCKET_START_S + layout.BUCKET_COUNT - 1])
-        self._last_bucket_start_s = start_s - (self._clock_offset_s or 0.0)
+        offset_s, downtime = self._clock_offset_s or 0.0, self._downtime
+        self._last_bucket_start_s = (
+            start_s - offset_s + downtime.duration_s * (start_s < downtime.get_middle_s(offset_s))
+        )
+
+    def _get_campaign_s(self, decision_s: float) -> float:
+        missed_s = self._downtime.duration_s * (decision_s < self._downtime.end_s)
+        return decision_s + (self._clock_offset_s or 0.0) - missed_s
 
     def _copy_counts(self) -> None:
         self._store[layout.NEW_CHECKOUT_COUNT] = self._new_checkout_count

@@ -126,7 +126,9 @@ def pack_prior(prior: Prior, values: FloatArray) -> tuple[FloatArray, FloatArray
     table[PRIOR_VARIANCE] = prior.store_variance + prior.mean_variance
     table[PRIOR_PENDING_VARIANCE] = np.minimum(prior.pending_variance, prior.mean_variance)
     table[PRIOR_ZERO_PROBABILITY] = prior.zero_probability
-    table[PRIOR_OUTLIER_PROBABILITY] = prior.outlier_probability
+    # Where one offer has a niche, others are likely to have one that the chain has not found.
+    mean_probability = prior.is_from_view * prior.outlier_probability.sum() / max(len(values), 1)
+    table[PRIOR_OUTLIER_PROBABILITY] = np.maximum(prior.outlier_probability, mean_probability)
     table[PRIOR_CYCLE_LOADINGS:][:cycle_count] = prior.cycle_loadings
     table[PRIOR_LOADINGS] = np.sqrt(prior.level_variance + constants.STORE_VARIANCE)
     log_revenue = np.log(table[PRIOR_RATE] * values)
