@@ -1,0 +1,122 @@
+"""How far each cohort counts while some of its redemptions have not been reported: `view.delay`, in a store.
+
+An offer's distribution of delays is the view's, corrected by the reports of its window class and then by its own. A
+bin's probability is its reports over the redemptions that are expected of the decisions old enough to have them.
+
+Invariant: only reports that arrived after their window can lower the reported share of a closed cohort.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from experiments.store_learner import state as layout
+from experiments.store_learner.cohorts import Ages
+from experiments.store_learner.likelihood import TINY, clip_values, sum_offers
+from experiments.store_learner.parameters import StoreParameters
+from experiments.store_learner.state import COHORT_COUNT, DELAY_END_S, Table
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.view import delay
+
+_BIN_WIDTH_S = np.diff(DELAY_END_S, prepend=0.0).astype(np.float32)
+_BIN_MIDDLE_S = (DELAY_END_S - _BIN_WIDTH_S / 2).astype(np.float32)
+_MIN_SHARE = 1e-6
+_MAX_DECAY = 20.0
+_MAX_CHANCE_SQUARE = 4.0  # Of a residual in standard deviations.
+
+
+class DelayPrior(NamedTuple):
+    """
+    Attributes:
+        density: By store, bin and offer, as is every array by bin in `fit_delays`.
+        size: The reports that it stands for.
+        classes: As in `Offers`.
+    """
+
+    density: Table
+    size: Table
+    classes: Table
+
+
+class Delays(NamedTuple):
+    """
+    Attributes:
+        shares: By cohort, the mean share of the redemptions that has been reported.
+        new_share: The same for a new decision.
+        report_count: The reports on which an offer's own correction rests.
+    """
+
+    shares: Table
+    new_share: Table
+    mean_s: Table
+    report_count: Table
+
+
+def compute_mean_delay_s(reports: Table) -> Table:
+    """Return each store's mean delay of `reports`, which is 0 without any."""
+    counts = reports.sum(axis=2)
+    mean_s: Table = _BIN_MIDDLE_S @ counts / (counts.sum(axis=0) + 1.0)
+    return mean_s
+
+
+def fit_delays(
+    evidence: Table, expected: Table, ages: Ages, prior: DelayPrior, memory_s: Table, parameters: StoreParameters
+) -> Delays:
+    """`expected` is by cohort: the redemptions that the view expects once all are reported."""
+    reports, quarter_s, classes = evidence[layout.REPORT_COUNT :].swapaxes(0, 1), 0.5 * ages.half_span_s, prior.classes
+    age_s = np.concatenate([ages.mean_s - quarter_s, ages.mean_s + quarter_s, ages.new_s[None]]).T[..., None]
+    span_s = np.concatenate([ages.half_span_s, ages.half_span_s, ages.new_s[None]]).T[..., None]
+    # For each half of each cohort, the share of its decisions that is older than each bin's delays.
+    excess_s = age_s - _BIN_MIDDLE_S
+    reached = clip_values(0.5 + excess_s / np.maximum(span_s, _BIN_WIDTH_S), 0.0, 1.0)
+    weights = reached * np.exp(clip_values(excess_s * (-1 / memory_s[:, None, None]), -_MAX_DECAY, 0.0))
+    weights = 0.5 * (weights[:, :COHORT_COUNT] + weights[:, COHORT_COUNT:-1])
+    at_risk = weights.swapaxes(1, 2) @ expected.swapaxes(0, 1)
+
+    size = (prior.density @ classes) * ((prior.size @ classes) / classes.sum(axis=0) ** 2)[:, None]
+    correction = (reports @ classes + size) / ((at_risk * prior.density) @ classes + size)
+    density = prior.density * (correction @ classes.T)
+    total, report_count = density.sum(axis=1), reports.sum(axis=1)
+    at_risk *= ((report_count + 1.0) / (np.einsum("sbk,sbk->sk", at_risk, density) + 1.0) * total)[:, None]
+    density = (reports + density * (parameters.offer_delay_size / total)[:, None]) / (
+        at_risk + parameters.offer_delay_size
+    )
+    inverse_total = 1.0 / density.sum(axis=1)
+
+    shares = (reached @ density).swapaxes(0, 1) * inverse_total
+    younger, older = shares[:COHORT_COUNT], shares[COHORT_COUNT:-1]
+    offset_s = evidence[layout.get_cohort_rows(layout.OFFSET_S)]
+    position = clip_values(0.5 - offset_s / (ages.half_span_s[..., None] + delay.MIN_DELAY_S), -0.5, 1.5)
+    cohort_shares = clip_values(younger + (older - younger) * position, _MIN_SHARE, 1.0)
+    return Delays(cohort_shares, shares[-1], (_BIN_MIDDLE_S @ density) * inverse_total, report_count)
+
+
+def record_arrivals(schedule: FloatArray, elapsed_s: FloatArray, retention: Table) -> Table:
+    """Return the mean number of other reports that arrive together with a report, beyond a steady flow."""
+    count, steady_count = schedule[layout.NEW_REPORT_COUNT], schedule[layout.REPORTS_PER_S] * elapsed_s
+    pair_count = count * np.maximum(count - 1.0 - steady_count, -1.0 - count)
+    schedule[layout.REPORT_PAIR_COUNT] = retention * schedule[layout.REPORT_PAIR_COUNT] + pair_count
+    schedule[layout.TOTAL_REPORT_COUNT] = retention * schedule[layout.TOTAL_REPORT_COUNT] + count
+    schedule[layout.REPORTS_PER_S], schedule[layout.NEW_REPORT_COUNT] = count / (elapsed_s + 1.0), 0.0
+    batch_size = np.maximum(schedule[layout.REPORT_PAIR_COUNT], 0.0) / (schedule[layout.TOTAL_REPORT_COUNT] + 1.0)
+    return layout.to_column(batch_size)
+
+
+def compute_weights(
+    redeemed: Table, predicted: Table, batch_size: Table, delays: Delays, parameters: StoreParameters
+) -> Table:
+    """Return each cohort's Poisson variance over its whole variance. It is 1 once all of its reports have arrived.
+
+    `predicted` includes the reported share, whose variance counts. So does the `batch_size` in which reports arrive.
+    """
+    size = delays.report_count * delays.shares + parameters.reported_share_size
+    variance = delay.compute_relative_variance(delays.shares, size)  # type: ignore[arg-type]
+    # Regular batches matter as far as one of them holds all of the reports that are outstanding.
+    outstanding = (predicted * (1.0 / delays.shares - 1.0)).sum(axis=(0, 2))[:, None]
+    batch_size = batch_size * np.minimum(parameters.batch_scale * batch_size / (outstanding + 1.0), 1.0)
+    batch_variance = batch_size * (1.0 - delays.shares) * predicted / (sum_offers(predicted) + TINY)
+    # An excess of reports may be a batch that has arrived whole, and then says nothing beyond the cohort's decisions.
+    excess = np.maximum(np.maximum(redeemed - predicted, 0.0) ** 2 / (predicted + TINY) - _MAX_CHANCE_SQUARE, 0.0)
+    excess = np.minimum(excess, redeemed * (1.0 / delays.shares - 1.0))
+    weights: Table = 1.0 / (1.0 + predicted * variance + batch_variance + excess)
+    return weights

@@ -1,0 +1,46 @@
+"""The finite-horizon upper confidence bound that ranks a store's offers."""
+
+from experiments.store_learner.parameters import StoreParameters
+from fedbandit.learning.arrays import Number
+
+FALL_RATIO = 0.1
+"""The rate after a fall, over that before it."""
+FALL_LOG_RATIO = -2.302585092994046
+_E = 2.718281828459045
+_MAX_EXPONENT = 60.0
+
+
+def compute_index(
+    new_count: Number,
+    new_redeemed: Number,
+    successes: Number,
+    trials: Number,
+    pending_count: Number,
+    horizon: Number,
+    maturity: Number,
+    rise_odds: Number,
+    rise_rate: Number,
+    rise_log_ratio: Number,
+    fall_odds: Number,
+    parameters: StoreParameters,
+) -> Number:
+    """Return an approximate Gittins index of a redemption rate. The arguments are the index table's rows.
+
+    The posterior has a Beta body and two point masses. The body's z-score grows with `horizon` relative to `trials`,
+    and pending decisions narrow it without moving its mean. A point mass counts by its odds times the ratio of what
+    testing it can gain to what the test costs. Only operators appear, so that floats and arrays share this code.
+    """
+    new_exposure, old_rate = maturity * new_count, successes / trials
+    rate = (successes + new_redeemed) / (trials + new_exposure)
+    size = trials + pending_count + new_count
+    log_term = 32.0 * ((1.0 + parameters.horizon_scale * horizon / size) ** 0.03125 - 1.0)  # About log(1 + x).
+    bonus = parameters.bonus_scale * (log_term * abs(rate - rate * rate) / size) ** 0.5
+    body = rate + bonus * (1.0 + parameters.skew * bonus / rate)
+    # New decisions count against a rise at once, so that a test waits for its outcomes.
+    rise_exponent = new_redeemed * rise_log_ratio - new_count * (rise_rate - old_rate)
+    fall_exponent = new_redeemed * FALL_LOG_RATIO + new_exposure * (1.0 - FALL_RATIO) * old_rate
+    rise = rise_odds * _E ** (rise_exponent / (1.0 + abs(rise_exponent) / _MAX_EXPONENT))
+    fall = fall_odds * _E ** (fall_exponent / (1.0 + abs(fall_exponent) / _MAX_EXPONENT))
+    excess = rise_rate - body
+    index: Number = (body + 0.5 * (excess + abs(excess)) * rise / (1.0 + rise)) / (1.0 + fall)
+    return index

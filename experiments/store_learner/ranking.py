@@ -1,0 +1,118 @@
+"""The decision path between two refreshes, in Python floats.
+
+Invariant: `leader_id` has the highest index. Every other offer's entry in `_indexes` is current. The leader's may be
+stale: an index falls with decisions and rises with redemptions, so one evaluation clears many decisions in advance.
+"""
+
+import math
+from collections.abc import Collection
+
+import numpy as np
+
+from experiments.store_learner import parameters
+from experiments.store_learner.index import compute_index
+from experiments.store_learner.state import NEW_COUNT, NEW_REDEEMED
+from fedbandit.learning.arrays import FloatArray
+
+INACTIVE = -math.inf
+
+
+class Ranking:
+    """Counts decisions and redemptions, and keeps the highest index. An inactive offer has the value 0."""
+
+    def __init__(self, offer_ids: list[str], table: FloatArray, values: FloatArray) -> None:
+        self._offer_ids, self._values = offer_ids, values.tolist()
+        self.columns = {offer_id: column for column, offer_id in enumerate(offer_ids)}
+        self._counters: list[list[float]] = table.T.tolist()
+        self._parameters = parameters.STORE
+        is_active, indexes = values > 0, np.full(len(values), INACTIVE)
+        indexes[is_active] = values[is_active] * compute_index(*table[:, is_active], self._parameters)  # type: ignore[call-arg]
+        self._indexes: list[float] = indexes.tolist()
+        self.leader_id: str | None = None
+        self._leader = -1
+        self._runner_up_bound = INACTIVE  # At least the highest index other than the leader's.
+        self._cleared_count = 0.0  # Up to this `NEW_COUNT`, the leader stays ahead.
+        self._lookahead_count = 0
+        if is_active.any():
+            self._set_leader(int(indexes.argmax()))  # The time of `list.index` would show the leader's column.
+
+    def add_decision(self, offer_id: str) -> None:
+        if (column := self.columns.get(offer_id)) is None:
+            return
+        counters = self._counters[column]
+        counters[NEW_COUNT] += 1.0
+        if column != self._leader:
+            self._update_follower(column)
+        elif counters[NEW_COUNT] > self._cleared_count:
+            self._verify_leader(counters)
+
+    def remove_decision(self, column: int) -> None:
+        counters = self._counters[column]
+        counters[NEW_COUNT] = max(0.0, counters[NEW_COUNT] - 1.0)
+        if column != self._leader:
+            self._update_follower(column)
+
+    def add_redemption(self, column: int) -> None:
+        self._counters[column][NEW_REDEEMED] += 1.0
+        if column != self._leader:
+            self._update_follower(column)
+
+    def select_best_offer(self, offer_ids: Collection[str]) -> str | None:
+        """Return the active offer with the highest index among `offer_ids`."""
+        if self.leader_id in offer_ids:
+            return self.leader_id
+        best_id, best_index = None, INACTIVE
+        columns, indexes = self.columns, self._indexes
+        for offer_id in offer_ids:
+            column = columns.get(offer_id)
+            if column is not None and indexes[column] > best_index:
+                best_id, best_index = offer_id, indexes[column]
+        return best_id
+
+    def sort_offers(self) -> list[str]:
+        """Return the active offers, highest index first."""
+        if self.leader_id is not None:
+            self._update_index(self._leader)
+        columns = sorted(range(len(self._indexes)), key=self._indexes.__getitem__, reverse=True)
+        return [self._offer_ids[column] for column in columns if self._indexes[column] != INACTIVE]
+
+    def list_counts(self) -> list[list[float]]:
+        """Return each offer's decisions, and then each offer's redemptions."""
+        return [[counters[row] for counters in self._counters] for row in (NEW_COUNT, NEW_REDEEMED)]
+
+    def _update_index(self, column: int) -> float:
+        index: float = self._values[column] * compute_index(*self._counters[column], self._parameters)  # type: ignore[call-arg, arg-type]
+        self._indexes[column] = index
+        return index
+
+    def _update_follower(self, column: int) -> None:
+        if self._values[column] and self._update_index(column) > self._runner_up_bound:
+            self._update_index(self._leader)
+            self._find_leader()
+
+    def _verify_leader(self, counters: list[float]) -> None:
+        """Look twice as far ahead after each success, and a quarter as far after each failure."""
+        count = counters[NEW_COUNT]
+        while True:
+            lookahead_count = self._lookahead_count
+            counters[NEW_COUNT] = self._cleared_count = count + lookahead_count
+            is_ahead = self._update_index(self._leader) > self._runner_up_bound
+            counters[NEW_COUNT] = count
+            if is_ahead:
+                self._lookahead_count = 2 * lookahead_count + 1
+                return
+            if not lookahead_count:
+                self._find_leader()
+                return
+            self._lookahead_count //= 4
+
+    def _find_leader(self) -> None:
+        self._set_leader(self._indexes.index(max(self._indexes)))
+
+    def _set_leader(self, column: int) -> None:
+        indexes, best_index = self._indexes, self._indexes[column]
+        self.leader_id, self._leader = self._offer_ids[column], column
+        self._cleared_count, self._lookahead_count = 0.0, 0
+        indexes[column] = INACTIVE
+        self._runner_up_bound = max(indexes)
+        indexes[column] = best_index

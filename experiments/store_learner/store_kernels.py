@@ -1,0 +1,121 @@
+"""The client's decisions between two refreshes, compiled with numba and looped over stores."""
+
+import hashlib
+import inspect
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from numba.extending import register_jitable
+from numpy.typing import NDArray
+
+from experiments.store_learner import index
+from experiments.store_learner import state as layout
+from experiments.store_learner.index import compute_index
+from experiments.store_learner.parameters import StoreParameters
+from experiments.store_learner.state import Table
+from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.simulation import outcomes
+from fedbandit.simulation.compilation import compile_kernel
+from fedbandit.simulation.outcomes import draw_redemptions
+
+register_callee = register_jitable(error_model="numpy", fastmath=True)
+register_callee(compute_index)
+
+
+class StepArrays(NamedTuple):
+    """One step's customers, and where their outcomes go.
+
+    Attributes:
+        is_delayed: Whether redemptions are left for the caller to report.
+        offers: The offer in each column.
+        class_values: By class of customers and column, the offer's value, or 0 if the class is not eligible.
+        shown, redeemed: By store and column.
+    """
+
+    is_delayed: bool
+    batch_growth: float
+    offers: IntArray
+    class_values: FloatArray
+    rates: FloatArray
+    best_value: FloatArray
+    streams: NDArray[np.void]
+    regret: FloatArray
+    shown: IntArray
+    redeemed: IntArray
+
+
+@register_callee
+def _compute_column_index(table: Table, store: int, column: int, parameters: StoreParameters) -> float:
+    return compute_index(
+        np.float64(table[0, store, column]),
+        np.float64(table[1, store, column]),
+        np.float64(table[2, store, column]),
+        np.float64(table[3, store, column]),
+        np.float64(table[4, store, column]),
+        np.float64(table[5, store, column]),
+        np.float64(table[6, store, column]),
+        np.float64(table[7, store, column]),
+        np.float64(table[8, store, column]),
+        np.float64(table[9, store, column]),
+        np.float64(table[10, store, column]),
+        parameters,
+    )
+
+
+def _compile_decisions() -> Callable[
+    [Table, FloatArray, StepArrays, IntArray, IntArray, IntArray, StoreParameters], None
+]:
+    # numba's cache key covers closure variables, but not other files.
+    source_hash = hashlib.sha256("".join(map(inspect.getsource, (index, layout, outcomes))).encode()).hexdigest()
+
+    @compile_kernel
+    def serve_customers(
+        table: Table,
+        indexes: FloatArray,
+        step: StepArrays,
+        stores: IntArray,
+        counts: IntArray,
+        rotations: IntArray,
+        parameters: StoreParameters,
+    ) -> None:
+        """Serve `counts[i]` customers of `stores[i]` privately, in batches that each change an offer's index little.
+
+        `indexes` follows `table`. The classes of customers take turns, from `rotations[i]`.
+        """
+        assert len(source_hash) > 0
+        class_count, column_count = step.class_values.shape
+        for row, store in enumerate(stores):
+            for position in range(min(class_count, counts[row])):
+                count = (counts[row] + class_count - 1 - position) // class_count
+                customer_class = (position + rotations[row]) % class_count
+                while count > 0:
+                    column, best_index = -1, 0.0
+                    for each in range(column_count):
+                        each_index = step.class_values[customer_class, each] * indexes[store, each]
+                        if each_index > best_index:
+                            column, best_index = each, each_index
+                    if column < 0:
+                        break
+                    offer, value = step.offers[column], step.class_values[customer_class, column]
+                    size = table[layout.TRIALS, store, column] + table[layout.NEW_COUNT, store, column]
+                    # The odds of a rise or a fall change by a factor of e in about one expected redemption.
+                    test_size = 25 * (1.0 + table[layout.NEW_REDEEMED, store, column])
+                    size = min(
+                        size + table[layout.PENDING, store, column], test_size / table[layout.RISE_RATE, store, column]
+                    )
+                    batch_size, rate = max(1, int(min(count, step.batch_growth * size))), step.rates[store, offer]
+                    redeemed = draw_redemptions(step.streams[store, offer], batch_size, rate)
+                    count -= batch_size
+                    step.regret[store] += batch_size * (step.best_value[store, customer_class] - value * rate)
+                    step.shown[store, column] += batch_size
+                    step.redeemed[store, column] += redeemed
+                    table[layout.NEW_COUNT, store, column] += batch_size
+                    if not step.is_delayed:
+                        table[layout.NEW_REDEEMED, store, column] += redeemed
+                    indexes[store, column] = _compute_column_index(table, store, column, parameters)
+
+    return serve_customers
+
+
+serve_customers = _compile_decisions()
