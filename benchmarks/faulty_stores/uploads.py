@@ -94,8 +94,8 @@ class FaultyStores:
         """By store and slot that it has not answered, its draw over the panel's probability."""
 
     def record_demands(self, demands: tuple[Demand, ...], offer_numbers: IntArray, now_s: float) -> None:
-        for demand in demands:
-            for slot_id in np.unique(lottery.get_slot_ids(self._keys, now_s, demand.slot_exponent)).tolist():
+        for index, demand in enumerate(demands):
+            for slot_id in np.unique(lottery.get_slot_ids(self._keys, now_s, demand.slot_exponent, index)).tolist():
                 if slot_id not in self._slots and demand.weight.any():
                     self._slots[slot_id] = _Slot(demand, offer_numbers, now_s)
                     draws = lottery.draw_panel_numbers(self._keys, np.array([slot_id]))

@@ -51,14 +51,14 @@ def plan_anchors(
     # Any offer shows the curve of its class, so each class gets an equal share for its cheapest ones.
     classes, cheapness = (
         fit.offers.window_classes,
-        supply.is_active * (information / length / stakes.decision_cost) ** 2,
+        supply.is_active * (information / length / stakes.decision_cost) ** 4,
     )
     shares = cheapness / (np.bincount(classes, cheapness)[classes] + 1e-300)
 
-    def create_demand(run_counts: FloatArray, wait_s: FloatArray, slot_exponent: int) -> Demand:
+    def create_demand(run_counts: FloatArray, wait_s: FloatArray, slot_exponent: int, max_run_count: int) -> Demand:
         longest_s = float(wait_s.max(where=run_counts > 0, initial=0.0))
         plan_s = min(longest_s / 8, DAY_S / 8)
-        run_count = int(np.clip(min(plan_s / run_s, int(np.count_nonzero(run_counts))), 1, _MAX_RUN_COUNT))
+        run_count = int(np.clip(min(plan_s / run_s, int(np.count_nonzero(run_counts))), 1, max_run_count))
         # Short waits are many, and a few stores are enough to show that redemptions are missing.
         min_size = constants.MIN_PANEL_SIZE * (1.0 if longest_s > DAY_S / 4 else 0.4)
         size = max(run_counts.sum() / run_count, min_size) * run_counts.any()
@@ -78,10 +78,10 @@ def plan_anchors(
     loss = fit.delays.late_probability * stakes.jump_loss_rate / cost * np.maximum(supply.remaining_s - window_s, 0.0)
     run_counts = is_open * (constants.MIN_PANEL_SIZE * shares + weight * compute_check_deficit(loss) / information)
     exponent = np.clip(math.log2(window_s.min(where=run_counts > 0, initial=MAX_WAIT_S)) + 1, *_WINDOW_SLOT_EXPONENTS)
-    window_panel = create_demand(run_counts, window_s, int(exponent))
+    window_panel = create_demand(run_counts, window_s, int(exponent), _MAX_RUN_COUNT)
 
     exponent = np.clip(2 * math.ceil(math.log(2 * supply.age_s + 1, 4)), *_LADDER_EXPONENTS)
     # Each wait has its own length of slots, and so one new panel.
     slot_exponent = MAX_SLOT_EXPONENT - int(_LADDER_EXPONENTS[1] - exponent) // 2
-    ladder = create_demand(shares * (supply.age_s > 0), np.full(len(shares), 2.0**exponent), slot_exponent)
+    ladder = create_demand(shares * (supply.age_s > 0), np.full(len(shares), 2.0**exponent), slot_exponent, 1)
     return window_panel, ladder

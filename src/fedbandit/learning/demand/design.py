@@ -23,6 +23,7 @@ MAX_PLAN_S = 2 * DAY_S
 _WAITS_S = np.geomspace(2.0, MAX_WAIT_S, 50)
 _MAX_COMPARED_OFFER_COUNT = 48
 _SHARPNESS = 100.0
+_MAX_ADDED_WAIT_S = DAY_S / 6
 
 
 class Runs(NamedTuple):
@@ -115,7 +116,7 @@ def choose_design(
             best_plan_s, best_importance = float(np.exp(log_plan_s)), share
     # While hardly any redemption has arrived, each wait that proves too short has cost increments. So it is raised.
     doubt = np.clip(fit.delays.class_errors[0] + np.log(MIN_RESOLVED_SHARE), 0.0, 1.0)
-    return best_plan_s, np.minimum(wait_s * constants.WAIT_SPREAD**doubt, MAX_WAIT_S)
+    return best_plan_s, np.minimum(wait_s + doubt * np.minimum(wait_s, _MAX_ADDED_WAIT_S), MAX_WAIT_S)
 
 
 def _compute_payback_s(

@@ -165,7 +165,7 @@ def _plan_launch(fit: Fit, supply: Supply, yields: Yields) -> Demand:
     )
     # A few stores must show some redemptions if there are any.
     redemption_count = max(
-        constants.LAUNCH_RUN_REDEMPTIONS, min(constants.CHECK_INFORMATION / (probability * count), 3.0)
+        constants.LAUNCH_RUN_REDEMPTIONS, min(constants.CHECK_INFORMATION / (probability * count), 1.5)
     )
     length = np.clip(redemption_count * math.sqrt(yields.noise_variance / 2 + 0.1) / yields.rate, 1, MAX_RUN_LENGTH)
     final_probability, wait_s = (

@@ -26,6 +26,8 @@ PRIOR_CURVE = compute_central_curves(CLASS_CURVES.log_shares, CLASS_CURVES.prior
 _PERIOD_LENGTHS_S = HOUR_S * 3.0 ** np.arange(8)
 _MIN_JUMP_PROBABILITY = 0.01
 """Of a rate between two periods."""
+_STOP_ODDS = 0.18
+"""The end of all redemptions over a jump of the rate. Offers run out, and reports stop."""
 _CLASS_CHANGE_ODDS, _OFFER_CHANGE_ODDS = 3.0, 0.5
 """A new curve over a jump of the rate. Closed days delay all offers at once."""
 _CLASS_LIMIT_WEIGHTS = np.where(CLASS_CURVES.is_within_window, 1 + 2 * CLASS_CURVES.is_partly_late, 1e-6)
@@ -59,7 +61,7 @@ class Periods(NamedTuple):
         jump = np.clip(constants.SHOCK_HAZARD_PER_DAY * days, _MIN_JUMP_PROBABILITY, 0.1)
         counts = self.has_new_window.cumsum(axis=0)
         is_changed = counts[steps.periods, steps.series] > counts[np.roll(steps.periods, 1), steps.series]
-        return Dynamics(drift, jump, np.where(is_changed, 0.5, change_odds * jump))
+        return Dynamics(drift, jump, _STOP_ODDS * jump, np.where(is_changed, 0.5, change_odds * jump))
 
     def find_steps(self, steps: Steps) -> IndexArray:
         """Return, by period and series, the series' latest step until then or else its first, and -1 if it has none."""
@@ -104,6 +106,7 @@ def fit_classes(cells: Cells, periods: Periods, classes: IndexArray, window_s: F
         CLASS_CURVES.log_shares, np.arange(len(CLASS_CURVES.prior)), cells.log_ages[:, None]
     )
     dynamics, indexes = periods.create_dynamics(steps, _CLASS_CHANGE_ODDS), periods.find_steps(steps)
+    dynamics = dynamics._replace(stop=dynamics.stop * (np.bincount(steps.cell_steps, cells.log_ages >= 0) > 0))
     priors = CLASS_CURVES.compute_priors(window_s[np.unique(classes, return_index=True)[1]][steps.series])
     joint = delay_smoother.smooth_states(cells, steps, log_shares, dynamics, rate_prior, priors)
     probabilities = np.vstack([joint.sum(axis=2, dtype=float), CLASS_CURVES.prior])

@@ -90,7 +90,8 @@ def _create_transition(variance: float) -> FloatArray:
 
 _DRIFT = _create_transition(RATE_STEP**2)
 _JUMP = 0.7 * _create_transition(constants.STORE.jump_variance) + 0.15 * create_rate_prior(1.0)
-_JUMP[:, 0] += 0.15  # Offers run out, and reports stop.
+_JUMP /= _JUMP.sum(axis=1, keepdims=True)
+_STOP = np.eye(len(LOG_RATES))[0]
 
 
 class Steps(NamedTuple):
@@ -141,10 +142,11 @@ def _compute_likelihood(cells: Cells, steps: Steps, log_shares: FloatArray) -> N
 
 
 class Dynamics(NamedTuple):
-    """By step, the probabilities of a rate's drift by one grid point, of its jump, and of a new curve."""
+    """By step, the probabilities of a rate's drift by one grid point, of its jump, of its end, and of a new curve."""
 
     drift: FloatArray
     jump: FloatArray
+    stop: FloatArray
     change: FloatArray
 
 
@@ -161,9 +163,9 @@ def smooth_states(
     `curve_priors` are by step and curve: at a series' first step, and after a change.
     """
     likelihood = _compute_likelihood(cells, steps, log_shares)
-    drift, jump, change = (each.astype(np.float32)[:, None, None] for each in dynamics)
+    drift, jump, stop, change = (each.astype(np.float32)[:, None, None] for each in dynamics)
     transitions = (1 - jump) * ((1 - drift) * np.eye(len(LOG_RATES)) + drift * _DRIFT) + jump * _JUMP
-    transitions = transitions.astype(np.float32)
+    transitions = ((1 - stop) * transitions + stop * _STOP).astype(np.float32)
     first_rates = np.broadcast_to(rate_prior.astype(np.float32), (len(likelihood), len(LOG_RATES)))
     first_curves, new_curves = (each.astype(np.float32)[:, :, None] for each in curve_priors)
     ranks = np.arange(len(likelihood)) - np.searchsorted(steps.series, steps.series)

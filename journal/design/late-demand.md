@@ -1,0 +1,75 @@
+# One demand for immediate and late redemptions
+
+## The problem
+
+With a 4-day delay and 1,000 checkouts a day, release 0.3.0 lost 23.5% of the value on `hard`, and a fixed rule in place of
+its demand 16.5%. That rule knows the delay and watches for no change. Neither priced the customers, so 119 days lost 19.8% and
+16.6%. Without customer keys, each rotation was a new launch (K323).
+
+## The design
+
+The value of evidence is unchanged (`demand/value.py`). These parts are new:
+
+| Part | Rule |
+|---|---|
+| Plan and wait (`design.py`) | On a grid of both, the shortest payback time: the loss until the evidence arrives, plus its cost, over the loss rate that it removes. The stores that are free limit the evidence. Offers with similar curves share a wait |
+| Stores' own learning | It is delayed by the same curve. Otherwise they seem to learn alone within hours, and only short waits pay |
+| Allowance (`supply.py`) | Each day of each offer gets an equal share of 60% of the customers. A price on a customer keeps the demand within it |
+| Depletion | A spent customer lengthens all later runs. That is a second price, as far as runs take hours |
+| Unknown level | Runs are sized for one standard deviation below it, and waits double while hardly any redemption has arrived |
+| Launch | If the windows suggest late redemptions, 24 stores first show the traffic and whether any come at once |
+| Survey | It yields to the probes when stores are scarce, and its value starts when it ends |
+| Rotation | Probes pause one cycle before many offers start. The campaign's age includes the rows of ended and retired offers |
+| Anchors (`anchors.py`) | See [chain-delays.md](chain-delays.md) |
+
+`experiments/fixed_demand.py` is the fixed rule on the new estimator.
+
+## Results
+
+RESULTS
+
+## The path, with what failed
+
+Value lost in percent on six seeds each of `hard` and `long`, from the reference generator. These runs were coarse: 200
+sampled stores, an estimate every two hours, no cycles and no availability. That adds about a tenth. The mean of six has an error of about 4%, so
+single steps are mostly unresolved, and few changes were measured alone.
+
+| Variant | `hard` | `long` | Shared decisions on `hard` |
+|---|---|---|---|
+| Fixed rule, old estimator; new estimator | 18.9; 18.4 | 11.1; 11.2 | 6.6%; 6.9% |
+| Payback design and allowance | 20.0 | 13.0 | 9.1% |
+| + a model of the usable checkouts, half the rate of probes | 19.9 | 13.2 | 8.2% |
+| – with a price on busy stores, and longer waits | 22.6 | 14.1 | 5.8% |
+| – with a quarter of the rate, and all of the error pending | 20.8 | 12.2 | 6.3% |
+| + pessimism, depletion at 0.01, the pause, all of the error pending | 20.9 | 11.5 | 7.7% |
+| + depletion at 0.025, a higher rate, a narrower prior of the offers' variance | 18.7 | 11.4 | 7.8% |
+| Three later states, which differ by repairs of the estimator | 18.7; 19.3; 19.2 | 11.6; 10.9; 12.2 | 7.4% |
+
+- **The optimum is flat in the wait above a day, and steep below.** On four seeds the fixed rule had 1.24 times its loss at 0.6 days,
+  and 0.97 at 1.8. Runs of 250 decisions had 1.17, and of 900 1.04. Without its follow-up it had 1.00, at 2.8% shared decisions.
+- **Concentration loses.** A price that leaves the scarce stores to the likeliest offers was the worst variant. The offers'
+  variance is underestimated (0.33 for 0.51), so the winner is often an unlikely one.
+- **Run lengths from the mean curve** were about a third of what the median curve needs, because some mass stays on immediate redemptions.
+- **Short slots for the ladder** asked a new panel every four minutes until the first evidence, each too sparse for any weight.
+- **Monitoring in slots of weeks** took a tenth of the stores for the whole campaign, since all members start at once.
+- **Scaling monitoring by how well a mean is known** ended it for an offer that had fallen to 0. It now yields only to actual probes.
+- **The hard minimum over the grid** jumped by half when 1% of the stores were faulty. It is now a soft one.
+- **60 s between downloads while rows were too few for an age** made the simulated launch 1.7 times worse. It now applies only before any trusted row.
+
+## Next steps
+
+1. **Count the evidence in flight.** The demand is a rate, and asks again for what waiting stores will deliver.
+   `ONSET_SHARE` only scales that down. Leaders get hundreds of runs, and the fixed rule does as well with less. Keep the requested
+   information by offer and due time in `Fit`, and subtract it in `Stakes.compute_deficit`. Then try the knowledge gradient of
+   `simulation/learners/centralized/probes.py` in place of the margin density.
+2. **Price evidence against what a store loses alone** (K226, `four-types`). Where stores are busy and differ widely, shared decisions
+   alone lose as much as `local-only`. Scale `Stakes.loss_rate` and `jump_loss_rate` by the share of the variance between offers that is the chain's.
+3. **Niches** (K321). `structure._limit_niches` publishes one niche of four on chain 7012. Measure a posterior mean without that
+   limit against `python -m benchmarks.faulty_stores`, which has not been rerun since the anchors exist.
+4. **Measure the customers.** Five days' checkouts and 30% without a key are the simulator's assumptions, so the simulator
+   flatters the allowance. A store knows its share of unspent keys, which is public: add it to the increment.
+5. **Match levels.** A run that names one level is eligibility for that level. Append `level_columns` to `_WireModel` with the lifts and, by demand,
+   the levels' probabilities. Draw a run's level with a new salt of `view/demand.py`, so that `trust.py` can recompute it, and no row needs a column. Stores of
+   0.3.0 ignore the field, so tag those slots like the anchors', from bit 50.
+6. Pooled noise and charging one counted redemption were not tried.
+7. The target of 60 constants is further away: `constants.py` lost one and gained six.
