@@ -33,7 +33,7 @@ model. Its stores keep getting models, probes and the survey. A format 7 would h
 
 `python -m tests.learning.late_scenarios 5`: 400 identical stores follow the demand, with four offers. The first has a rate
 of 18%, and is the slow one. Coverage is the share of the time in which its 95% interval had the truth, over five seeds
-that were also used in development. The test uses two others. The last rate is over the truth, and the width is the last upper limit over the lower one.
+that were also used in development. The test uses two others, and passes on the final code; the table is from commit 221a7a5. The last rate is over the truth, and the width is the last upper limit over the lower one.
 
 | Scenario | 0.3.0: coverage | Last rate | Width | Now: coverage | Last rate | Width |
 |---|---|---|---|---|---|---|
@@ -71,12 +71,14 @@ the truth by the first change, and passed 0.8 by the second. The cube was chosen
 | A variance of 0.4 for an offer's rate | An outstanding offer got a faster curve of its own, and so an ordinary rate. One run lost 65% for three days | Variance 1, and its own curve only from a probability of 0.6 |
 | Plain 95% posterior limits | They cover on average, but the rare partly late offer only 72% of the time | A second upper limit with raised odds |
 | Rates near 0 in a class's prior from the start | Zeros in open rows meant "never redeemed" before the window had closed, which ended the waits | Only as far as closed rows exist |
+| A class may stop being redeemed in any period | Zeros before a nightly import meant that, with an upper limit of 0.32 | Only in periods with closed rows |
 | Offers without redemptions in the prior of the others | They lowered the rates of offers without evidence to a third. Leaving them out made their own fit alternate between 0.0001 and 0.012 | Their own wide prior, and damped steps |
 
 ## Costs and open problems
 
 - The estimator is larger, not smaller: five modules replace two. Their priors have about 25 hand-set numbers outside `constants.py`.
-- COST_LINE
+- `benchmarks.estimator_time`, twice each in turn on a loaded machine: warm 0.63 s against 0.53 s, at most 2.3 s against 1.7 s, cold 4.7 s against 4.1 s.
+- After four closed days the class can look batched. In three of five further seeds the interval was still over ten times wide five days later, though it covered. The test marks that as an expected failure.
 - Until an offer has closed rows, its upper limit is often several times its rate. With a window of four weeks that is its whole life.
 - Partly late redemptions beyond the window are outside the interval until the ladder has waited for them.
 - Before closed rows exist, a rate under nightly imports can be 30% off. The tests of the worst moment passed and failed
@@ -92,4 +94,5 @@ the truth by the first change, and passed 0.8 by the second. The cube was chosen
 3. Reproduce K324 with real store processes, on 0.3.0 and here.
 4. Replace `availability.py` (a quarter of the fit's time with thin traffic) by a third state of the same Markov chain, when caps arrive.
 5. K225 and K229 are untouched. Both are in `trust.py`: give new rows without a slot no weight, and keep each slot's number of rows in the settings.
-6. `summarize_past_rates` returns the walks' mean over a span, without that span's cycle.
+6. Remove the aliases `Prior.epoch_start_s` and `MAX_EPOCH_COUNT`, and rename their uses in `learning/store`.
+7. `summarize_past_rates` returns the walks' mean over a span, without that span's cycle.
