@@ -12,6 +12,7 @@ With --read-duration 0.02, a whole round, the workers' callback threads never sl
 
 import asyncio
 import contextlib
+import functools
 import os
 import socket
 import sys
@@ -81,20 +82,16 @@ class WorkerLog:
         return LogStatus(is_available=True, is_leader=False, detail="")
 
 
-class StatefulIngress(ingress.Ingress):
+class StatefulCoreLink(ingress.LocalCoreLink):
     def __init__(self, coordinator) -> None:
-        super().__init__(PARSERS, worker_count=1)
+        super().__init__(os.getppid())
         self._coordinator = coordinator
 
-    def _forward(self, request, protocol, context) -> None:
-        if not isinstance(request, StoreRequest):
-            super()._forward(request, protocol, context)
-            return
-        request_id, loop = next(self._request_ids), asyncio.get_running_loop()
-        self._forwarded[request_id] = protocol, context
-        self._coordinator.handle_request(
-            request, lambda reply: loop.call_soon(self._receive_response, (request_id, reply))
-        )
+    def forward(self, request, respond) -> None:
+        if isinstance(request, StoreRequest):
+            self._coordinator.handle_request(request, functools.partial(asyncio.get_running_loop().call_soon, respond))
+        else:
+            super().forward(request, respond)
 
 
 async def run_worker(connection: socket.socket, settings: ingress.IngressSettings) -> None:
@@ -104,10 +101,11 @@ async def run_worker(connection: socket.socket, settings: ingress.IngressSetting
     socket_directory = DataDirectory(Path(config.replication.data_directory)).socket_directory
     coordinator = create_coordinator(config, WorkerLog(socket_directory / SOCKET_NAME))
     coordinator.group_commit._replica_name += f"/{os.getpid()}"
-    worker = StatefulIngress(coordinator)
-    await worker.channel.connect(connection)
-    server = https.serve_https(worker.handle_request, settings.listener, worker)
-    await asyncio.gather(coordinator.group_commit.run(), coordinator.run(), server, worker.send_heartbeats())
+    core = StatefulCoreLink(coordinator)
+    await core.channel.connect(connection)
+    worker = ingress.Ingress(PARSERS, core, worker_count=1)
+    server, heartbeats = worker.serve(settings.listener), worker.send_heartbeats(core.channel)
+    await asyncio.gather(coordinator.group_commit.run(), coordinator.run(), server, heartbeats)
 
 
 def serve_replica() -> None:
