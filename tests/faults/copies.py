@@ -78,9 +78,13 @@ class Copies:
         return bool(grants and other_grants) and grants[0].version < other_grants[0].version
 
     def is_first_granted_after(self, digest: bytes, upload: Exchange) -> bool:
-        """Return whether `digest` got its grant in a later epoch than every one that preceded `upload` of its bytes."""
+        """Return whether `digest` is another copy's, and first granted in an epoch unknown to `upload`'s store."""
         version, grants = self._find_grant_version(upload), self._grants.get(digest, [])
-        return bool(version and grants) and all(each.version.epoch > version.epoch for each in grants)
+        if not (version and grants) or digest in self.list_reservations(upload.header.lineage):
+            return False
+        earlier = [each for each in self._exchanges[upload.header.lineage] if each.received_s < upload.sent.time_s]
+        known_epoch = max([version.epoch, *(each.version.epoch for each in earlier if each.returned and each.version)])
+        return all(each.version.epoch > known_epoch for each in grants)
 
     def has_unknown_cost(self, digest: bytes, upload: Exchange) -> bool:
         """Return whether `digest` is another copy's, and missing from the restored ledger that granted `upload`."""
@@ -139,6 +143,7 @@ class Copies:
         ] + sealed.uploads
         return (
             self.is_sequence_contested(sealed.digest)
+            and not any(each.returned for each in sealed.acknowledged_uploads)
             and any(each.refusal_code is RefusalCode.CONFLICT for each in exchanges)
             and all(each.sent.path != RESEND_PATH for each in exchanges)
         )
