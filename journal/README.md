@@ -10,6 +10,12 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Learner
 
+- [Late reports in the chain's estimator](design/chain-delays.md)
+- [A demand for late evidence](design/late-demand.md)
+- [The next store learner](design/store-learner.md)
+- [The frozen centralized learner](design/centralized-frozen.md)
+- [The research loop](design/research-loop.md)
+- [The launch on real stores](design/launch-on-real-stores.md)
 - [One model and a per-customer budget](design/learner.md)
 - [Gathering evidence: value of information against a rotating panel](design/evidence-gathering.md)
 - [What each part of the learner gains by itself](design/ablations.md)
@@ -48,6 +54,13 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Replication and serving
 
+- [Gateways](design/gateways.md)
+- [A view's sections and patches](design/view-sections.md)
+- [Limits on commands](design/command-limits.md)
+- [The report process](design/report-process.md)
+- [The archive of retired offers](design/offer-archive.md)
+- [Correcting logged time](design/time-correction.md)
+- [What stays of old releases](design/old-releases.md)
 - [The log in etcd](design/etcd-log.md)
 - [etcd's versions](design/etcd-versions.md)
 - [Start rules](design/start-rules.md)
@@ -64,6 +77,9 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Stores and operators
 
+- [Recorded results](design/recorded-results.md)
+- [Budgets in force](design/budgets-in-force.md)
+- [A store's event journal](design/event-journal.md)
 - [A store's clock, disk, resolver and process](design/store-faults.md)
 - [The memory and CPU time of one store process](design/store-process-cost.md)
 - [Coupon codes, receipts and the light client](design/coupon-codes.md)

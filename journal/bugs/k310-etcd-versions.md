@@ -13,7 +13,8 @@ checks rest on behaviour that 3.6 and 3.7 change: `wait_for_members` proves a re
 | **Accept the two lines that ran** | Chosen |
 
 An earlier entry said that no 3.5 could be had. That was wrong: Debian 13 has 3.5.16, and unstable 3.5.30. Both run on Debian 12 after
-`dpkg-deb -x`. To admit another version, put it first on `PATH`, and run `tests/replication`, `tests/compatibility` (whose etcd data is from 3.4.23) and `python -m tests.faults`.
+`dpkg-deb -x`. `tests/replication` passed on 3.4.16, 3.5.16 and 3.5.30, the data of 3.4.23 opened on 3.5.30, and a run with 28 faults and restores had no violation on 3.5.16.
+To admit another version, put it first on `PATH`, and run `tests/replication`, `tests/compatibility` (whose etcd data is from 3.4.23) and `python -m tests.faults`.
 
 **Cost.** A cluster on 3.6 or 3.7 must go through a backup and a restore, because etcd cannot open a later version's data.
 
