@@ -9,7 +9,7 @@ from tests.learning.samples import draw_panel_evidence, estimate_prior
 OFFER_COUNT = 60
 EQUAL_RATES = np.full(OFFER_COUNT, 0.05)
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
 def estimate_short_run_prior(seed, store_count, reporting_count, store_sd):

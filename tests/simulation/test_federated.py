@@ -37,7 +37,7 @@ def test_a_chain_without_a_coordinator_shares_nothing():
     assert result.regret.mean() == pytest.approx(simulate("local-only", end_s=7200.0).regret.mean(), rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_nothing_is_uploaded_before_the_outcome_window_closes():
     assert simulate(outcome_delay_s=3600.0, end_s=3600.0).statistics["uploads_per_store"] == 0
 

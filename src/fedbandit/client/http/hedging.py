@@ -2,7 +2,7 @@
 
 A lost packet, a lost reply, an unresponsive replica and a slow one are indistinguishable at first. Earlier attempts
 therefore stay open, and the first reply is used. Every request is idempotent. Times are in real seconds.
-See Dean and Barroso, "The Tail at Scale", and journal/hedged-requests.md.
+See Dean and Barroso, "The Tail at Scale", and journal/design/hedged-requests.md.
 """
 
 import enum

@@ -80,7 +80,7 @@ class HoldingTransport(Transport, Protocol):
 @functools.cache
 def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    # The certificates use P-256 too, so a larger group only adds CPU time on both sides (journal/storm-benchmark.md).
+    # The certificates use P-256 too, so a larger group only adds CPU time (journal/design/storm-benchmark.md).
     context.set_ecdh_curve("prime256v1")
     try:
         context.load_verify_locations(cadata=ca_certificate)

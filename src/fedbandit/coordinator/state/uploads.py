@@ -2,7 +2,7 @@
 
 Each has a pure check and a mutation. A check returns the retained grant if the command has already taken effect,
 a refusal if it cannot, and the store's account if it can. Every replica runs them for every exchange on its one thread,
-so they avoid calls where a comparison does (journal/storm-throughput.md).
+so they avoid calls where a comparison does (journal/design/storm-throughput.md).
 """
 
 from msgspec.structs import replace
