@@ -12,6 +12,8 @@ from fedbandit.protocol.view import ViewVersion
 class RefusalCode(enum.Enum):
     MALFORMED = "malformed"
     UNAUTHENTICATED = "unauthenticated"
+    FORBIDDEN = "forbidden"
+    """The user's role does not permit the request. No store receives it."""
     NOT_FOUND = "not_found"
     TOO_LARGE = "too_large"
     BUDGET_EXHAUSTED = "budget_exhausted"
@@ -41,6 +43,7 @@ class RefusalCode(enum.Enum):
 _HTTP_STATUS = {
     RefusalCode.MALFORMED: 400,
     RefusalCode.UNAUTHENTICATED: 401,
+    RefusalCode.FORBIDDEN: 403,
     RefusalCode.NOT_FOUND: 404,
     RefusalCode.TOO_LARGE: 413,
     RefusalCode.BUDGET_EXHAUSTED: 403,

@@ -13,6 +13,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 
 JSON_TYPE = "application/json"
 CONTINUE_STATUS = 100
+FORWARDED_HEADERS = ("content-type", "cookie", "sec-fetch-site", "user-agent")
 BASIC_CHALLENGE = ("www-authenticate", 'Basic realm="fedbandit"')
 UNAVAILABLE = Refusal(RefusalCode.UNAVAILABLE, "no quorum answered in time; the request may still take effect", 0.2)
 
@@ -28,6 +29,10 @@ class HttpRequest(msgspec.Struct, frozen=True, array_like=True, tag=0):
     body: bytes | None
     """None while the worker has not read the body. `CONTINUE_STATUS` makes it forward the request again, with it."""
     accepts_gzip: bool = False
+    headers: dict[str, str] = {}
+    """Those of `FORWARDED_HEADERS` that the request has."""
+    client_address: str = ""
+    """The peer's host and port."""
 
 
 class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
