@@ -16,6 +16,7 @@ from experiments.comparison import compare_variants, create_parser, measure_regr
 from fedbandit.learning import constants, estimator
 from fedbandit.learning.demand import value
 from fedbandit.learning.estimation import cycles, smoother, structure
+from fedbandit.learning.store import parameters
 from fedbandit.simulation.learners.federated import FederatedLearner
 
 NEGLIGIBLE_PROBABILITY = 1e-7
@@ -49,7 +50,7 @@ PATCH_FACTORIES = {
     # The first panel of the launch remains, because it measures the stores' traffic.
     "probes": lambda: [patch_result(value, "compute_mean_deficit", np.zeros_like), patch_check_rate(1)],
     "niche-search": lambda: [patch_result(value, "compute_niche_deficit", np.zeros_like)],
-    "outage-check": lambda: [mock.patch.object(constants, "STORE", constants.STORE._replace(outage_rise_s=0.0))],
+    "outage-check": lambda: [mock.patch.object(parameters, "STORE", parameters.STORE._replace(outage_rise_s=0.0))],
     "monitoring": lambda: [patch_check_rate(0)],
     # A store's level still shifts where the view's path has a step of all offers.
     "level-shift": lambda: [

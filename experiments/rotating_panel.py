@@ -19,15 +19,14 @@ from experiments.comparison import compare_variants, create_parser, measure_regr
 from fedbandit.learning import constants
 from fedbandit.learning.estimation import fit, rows
 from fedbandit.learning.estimation.trust import compute_trust
-from fedbandit.learning.store import sharing
+from fedbandit.learning.store import parameters, sharing
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
+from fedbandit.learning.store.posterior import refresh_posterior
 from fedbandit.learning.view import demand as lottery
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.simulation import simd
 from fedbandit.simulation.learners.federated import FederatedLearner
-from fedbandit.simulation.store_kernels import StepArrays
 
 MAX_PLAN_RUN_COUNT = 8
 PANEL_KEY_MASK = np.uint64(0x5555_5555_5555_5555)
@@ -65,8 +64,8 @@ class PanelLearner(FederatedLearner):
         self._panel_keys = self.coordinator.store_keys ^ PANEL_KEY_MASK
         self._has_measured = np.zeros((store_count, campaign.offer_count), bool)
         # A second learner state for each store, which holds only noised runs. Its axes are store, offer and row.
-        self.noised_tables = np.tile(layout.create_offer_table(campaign.offer_count).T, (store_count, 1, 1))
-        self._noised_vectors = np.tile(layout.create_store_vector(0.0), (store_count, 1))
+        self._noised_evidence = layout.create_evidence(store_count, campaign.offer_count)
+        self._noised_schedule = layout.create_schedule(store_count, 0.0)
 
     def _update_models(self, step) -> None:
         weigh_rows = fit.weigh_rows
@@ -100,9 +99,11 @@ class PanelLearner(FederatedLearner):
             cells, count = (merged["store_index"], merged["offer_number"]), merged["decision_count"]
             expected = count * np.exp(estimate.fit.paths.log_rate[-1]).mean()
             weight = expected / (expected + compute_noise_variance(merged["sum_cost"]))
-            self.noised_tables[*cells, layout.NEW_COUNT] += weight * count
-            self.noised_tables[*cells, layout.NEW_REDEEMED] += weight * np.clip(merged["noised_sum"], 0, count)
-            np.add.at(self._noised_vectors[:, layout.NEW_CHECKOUT_COUNT], cells[0], count)
+            self._noised_evidence[layout.EXPOSURE + layout.LAST, *cells] += weight * count
+            self._noised_evidence[layout.REDEEMED + layout.LAST, *cells] += weight * np.clip(
+                merged["noised_sum"], 0, count
+            )
+            np.add.at(self._noised_schedule[layout.NEW_CHECKOUT_COUNT], cells[0], count)
         return stores
 
     def _start_plans(self, step, stores) -> None:
@@ -140,13 +141,13 @@ class PanelLearner(FederatedLearner):
 
     def _choose_run_lengths(self, step, stores, run_length, capacity):
         """Return decisions by store and active offer: runs of the highest index, up to about `capacity` decisions."""
-        tables = self._refresh_noised_tables(step, stores).transpose(1, 0, 2)[: layout.INDEX_ROW_COUNT]
+        tables = self._refresh_noised_tables(step, stores)
         offers, paths = self.population.offers, self.coordinator.estimate.fit.paths
         columns = np.searchsorted(self.coordinator.estimate.fit.offers.numbers[:-1], offers)
         log_factor_sd = self._panel.exploration * np.sqrt(paths.offer_variance[columns])
         lengths, open_rows = np.zeros((len(stores), len(offers)), np.int64), np.arange(len(stores))
         for _ in range(MAX_PLAN_RUN_COUNT):
-            indexes = self._campaign.offer_value[offers] * compute_index(*tables[:, open_rows], constants.STORE)
+            indexes = self._campaign.offer_value[offers] * compute_index(*tables[:, open_rows], parameters.STORE)
             best = (indexes * np.exp(log_factor_sd * self._rng.standard_normal(indexes.shape))).argmax(axis=1)
             lengths[open_rows, best] += run_length[best]
             tables[layout.PENDING, open_rows, best] += run_length[best]
@@ -154,43 +155,20 @@ class PanelLearner(FederatedLearner):
         return lengths
 
     def _refresh_noised_tables(self, step, stores):
-        """Return the tables of `stores`, which the decision kernel refreshes at a checkout with no eligible offer."""
-        population, count = self.population, len(stores)
+        """Return the index table of `stores`, from their noised runs."""
+        population, now_s = self.population, np.full(len(stores), step.start_s)
         population._assign_columns(step.active, step.start_s)
-        offers, width, vectors = population.offers, population._width, self._noised_vectors[stores]
-        tables = simd.allocate_aligned(count, layout.OFFER_ROW_COUNT, width)
-        tables[..., : len(offers)] = self.noised_tables[stores[:, None], offers].transpose(0, 2, 1)
+        population._pack_priors(stores)
+        cells = slice(None), stores[:, None], population.offers
+        evidence, schedule = self._noised_evidence[cells].copy(), self._noised_schedule.take(stores, axis=1)
         # The traffic comes from all checkouts, so the time that the refresh adds is subtracted in advance.
-        elapsed_s = np.minimum(step.start_s - vectors[:, layout.REFRESH_TIME_S], DAY_S)
-        observed_s = np.maximum(step.end_s - self._first_checkout_s[stores], elapsed_s)
-        vectors[:, layout.OBSERVED_S] = observed_s - elapsed_s
-        vectors[:, layout.CHECKOUT_COUNT] = self._checkout_count[stores]
-        state = population.state._replace(
-            tables=tables,
-            vectors=vectors,
-            prior_slot=population.state.prior_slot[stores],
-            applied_priors=simd.allocate_aligned(count, 2, width),
-            has_new_prior=np.ones(count, bool),
-        )
-        arrays = StepArrays(
-            start_s=step.start_s,
-            end_s=step.end_s,
-            is_delayed=False,
-            records_outcomes=False,
-            batch_growth=0.0,
-            offers=offers,
-            offer_rows=population._select_columns(np.array([self._campaign.offer_value, self._campaign.offer_end_s])),
-            class_values=np.zeros((1, width)),
-            decision_count=np.ones(count, np.int64),
-            rates=np.zeros((0, 0)),
-            best_value=np.zeros((0, 0)),
-            streams=step.customers.streams[:0],
-            regret=np.zeros(0),
-        )
-        population._run_decisions(state, arrays, 0, count, constants.STORE)
-        tables = tables[..., : len(offers)]
-        self.noised_tables[stores[:, None], offers], self._noised_vectors[stores] = tables.transpose(0, 2, 1), vectors
-        return tables
+        elapsed_s = np.minimum(now_s - schedule[layout.REFRESH_TIME_S], DAY_S)
+        schedule[layout.OBSERVED_S] = np.maximum(step.end_s - self._first_checkout_s[stores], elapsed_s) - elapsed_s
+        schedule[layout.CHECKOUT_COUNT], schedule[layout.LAST_CHECKOUT_S] = self._checkout_count[stores], now_s
+        arguments = population.priors, population.slots[stores], population._offer_facts, now_s, parameters.STORE
+        refresh = refresh_posterior(evidence, schedule, *arguments)
+        self._noised_evidence[cells], self._noised_schedule[:, stores] = evidence, schedule
+        return refresh.index_table.astype(float)
 
 
 def compute_panel_trust(table, arrival_s, chain):

@@ -5,14 +5,15 @@ import math
 from collections import Counter
 from unittest import mock
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedbandit import StoreClient
 from fedbandit.client.background.wakeup import Wakeup
 from fedbandit.client.storage.database import Database
 from fedbandit.client.sync.uploader import Uploader
-from fedbandit.learning.store import posterior
-from fedbandit.learning.store.state import SUCCESSES, TRIALS
+from fedbandit.learning.store import cohorts, posterior
+from fedbandit.learning.store.state import INDEX_ROW_COUNT
 from fedbandit.protocol.increment import pack_values
 
 
@@ -116,8 +117,9 @@ class EarlyExitClient(UnpaddedClient):
         with mock.patch.object(posterior, "refresh_posterior", refresh if self._has_redemption else self._skip_refresh):
             return super().run_step()
 
-    def _skip_refresh(self, table, *arguments):
-        table[[SUCCESSES, TRIALS]] = [[1.0], [25.0]]
+    def _skip_refresh(self, evidence, *arguments):
+        table, ones = np.full((INDEX_ROW_COUNT, *evidence.shape[1:]), 0.5), np.ones((2, 1, 1), np.float32)
+        return posterior.Refresh(table, table[0], cohorts.Merge(np.zeros(1, int), ones, 0 * ones), ones[0])
 
 
 class OutcomeLoopClient(UnpaddedClient):

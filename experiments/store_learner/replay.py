@@ -1,10 +1,10 @@
 """Compare store learners on recorded views, without running the chain again.
 
 Views and shared decisions depend on no private decision. `record` saves both for a sample of a chain's stores, and
-`replay` gives them to this learner, or with `product` to the product's. `local` leaves the views out.
+`replay` gives them to the stores. `local` leaves the views out.
 
     python -m experiments.store_learner.replay record DIRECTORY SELECTOR...
-    python -m experiments.store_learner.replay replay DIRECTORY/CASE.pickle [local] [product] [PARAMETER=VALUE]...
+    python -m experiments.store_learner.replay replay DIRECTORY/CASE.pickle [local] [PARAMETER=VALUE]...
 
 A selector is one of `benchmarks.regret`. journal/design/store-learner.md has results.
 """
@@ -21,12 +21,11 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.regret.suites import select_cases
-from experiments.store_learner import parameters
-from experiments.store_learner.population import StorePopulation
+from fedbandit.learning.store import parameters
 from fedbandit.learning.view.model import decode_model, encode_model
-from fedbandit.simulation import population
 from fedbandit.simulation.engine import Customers, Settings, Step, run_learner
 from fedbandit.simulation.learners import federated
+from fedbandit.simulation.population import StorePopulation
 from fedbandit.simulation.workload import Campaign, Workload
 
 SAMPLE_SIZE = 250
@@ -80,7 +79,7 @@ def record_case(case, path):
     path.write_bytes(pickle.dumps((fields, case.settings, weight, steps, shared_percent)))
 
 
-def replay_case(path, is_local, seed=0, population_class=StorePopulation):
+def replay_case(path, is_local, seed=0):
     """Return the percent of the value that is lost, and the part of it that the chain's shared decisions lose."""
     fields, settings, weight, steps, shared_percent = pickle.loads(Path(path).read_bytes())
     workload, settings, rng = Workload(**fields), Settings(**settings | {"seed": seed}), np.random.default_rng(seed)
@@ -90,7 +89,7 @@ def replay_case(path, is_local, seed=0, population_class=StorePopulation):
     )
     # The recorded classes of customers are drawn again, so that every replay has the same ones.
     customers = Customers(workload, settings, np.random.default_rng(seed).spawn(3)[1])
-    stores, best_value = population_class(campaign, settings), np.zeros(len(weight))
+    stores, best_value = StorePopulation(campaign, settings), np.zeros(len(weight))
     get_model = functools.lru_cache(16)(decode_model)
     for start_s, end_s, counts, events in steps:
         customers.set_time((start_s + end_s) / 2)
@@ -118,8 +117,7 @@ def main(command, path, *arguments):
     overrides = {name: float(value) for name, value in (each.split("=") for each in arguments if "=" in each)}
     seed, start_s = int(overrides.pop("seed", 0)), time.process_time()
     parameters.STORE = parameters.STORE._replace(**overrides)
-    population_class = population.StorePopulation if "product" in arguments else StorePopulation
-    print(json.dumps([*replay_case(path, "local" in arguments, seed, population_class), time.process_time() - start_s]))
+    print(json.dumps([*replay_case(path, "local" in arguments, seed), time.process_time() - start_s]))
 
 
 if __name__ == "__main__":

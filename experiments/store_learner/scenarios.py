@@ -1,6 +1,6 @@
 """The share of seeds on which one store passes each scenario of its tests, and the scenario's mean figure.
 
-    python -m experiments.store_learner.scenarios [--product] [--seeds 20] [--match REGEX] [PARAMETER=VALUE]...
+    python -m experiments.store_learner.scenarios [--seeds 20] [--match REGEX] [PARAMETER=VALUE]...
 
 A test has one to eight seeds, which says little about the next seed. These runs use seeds from 1000, and call
 `StoreLearner` without a client. `random-timing` is the property of tests/client/test_report_timing.py.
@@ -15,14 +15,14 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from experiments.store_learner import parameters, test_learner
-from experiments.store_learner.test_learner import LoneStore
-from fedbandit.learning.store import learner as product
+from fedbandit.learning.store import parameters
+from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.view.delay import get_delay_bins
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.client import test_report_timing as timing_tests
 from tests.client.report_timing import DAY_COUNT, TIMINGS, Case, draw_case, run_baseline
 from tests.learning.samples import START_S, create_catalogue
+from tests.learning.test_store_learner import LoneStore
 
 FIRST_SEED = 1000
 MAX_CHECKOUTS_PER_DAY = 8000
@@ -102,7 +102,7 @@ def run_wrong_prior_rate(seed):
 def run_month(case):
     """Return the expected value that a learner earns on each day."""
     learner, rng, catalogue = (
-        test_learner.StoreLearner(0.0),
+        StoreLearner(0.0),
         np.random.default_rng([case.seed, 2]),
         case.create_catalogue(),
     )
@@ -179,10 +179,8 @@ SCENARIOS = {
 """By name, the limit that the figure must exceed, and the function of the seed that returns it."""
 
 
-def run_scenario(name, seed, overrides, uses_product):
+def run_scenario(name, seed, overrides):
     parameters.STORE = parameters.STORE._replace(**overrides)
-    if uses_product:
-        test_learner.StoreLearner = product.StoreLearner
     return SCENARIOS[name][1](seed)
 
 
@@ -191,7 +189,6 @@ def main():
     parser.add_argument("overrides", nargs="*")
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--first-seed", type=int, default=FIRST_SEED)
-    parser.add_argument("--product", action="store_true", help="Run the learner of `fedbandit.learning.store`.")
     parser.add_argument("--match", default="")
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
@@ -199,10 +196,7 @@ def main():
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     with ProcessPoolExecutor(options.processes) as pool:
         names = [name for name in SCENARIOS if re.search(options.match, name)]
-        futures = {
-            name: [pool.submit(run_scenario, name, seed, overrides, options.product) for seed in seeds]
-            for name in names
-        }
+        futures = {name: [pool.submit(run_scenario, name, seed, overrides) for seed in seeds] for name in names}
         for name in names:
             figures, limit = np.array([each.result() for each in futures[name]]), SCENARIOS[name][0]
             passed, worst = (figures > limit).mean(), f"{figures.min():.2f} (seed {seeds[figures.argmin()]})"

@@ -180,7 +180,7 @@ def test_evidence_keeps_its_date_across_a_downtime_of_five_days(store):
     store.skip_time(61)
     store.reboot_machine(5 * DAY_S)
     store.skip_time(61)
-    assert store.client._decider._learner._store[layout.BUCKET_START_S] == pytest.approx(START_S, abs=HOUR_S)
+    assert store.client._decider._learner._schedule[layout.START_S, 0] == pytest.approx(START_S, abs=HOUR_S)
 
 
 def test_decisions_of_a_terminal_teach_the_learner_across_a_crash(store):
@@ -209,9 +209,7 @@ def test_restart_gives_the_learner_each_outcome_once(store, delay_s):
     learner_state = read_records(store.directory / FILE_NAME, [Table.SECTIONS]).decode_section(Section.LEARNER, bytes)
     _, offer_ids, table_bytes, *_ = msgspec.msgpack.decode(learner_state)
     table = np.frombuffer(table_bytes, "<f4").reshape(-1, len(offer_ids))
-    assert table[
-        [*range(layout.REDEEMED, layout.REDEEMED + layout.BUCKET_COUNT - 1), layout.NEW_REDEEMED]
-    ].sum() == pytest.approx(50, rel=0.05)
+    assert table[layout.get_cohort_rows(layout.REDEEMED)].sum() == 50
 
 
 def test_retiring_an_offer_keeps_the_evidence_of_the_others(store, coordinator):

@@ -83,7 +83,7 @@ def test_compressed_model_does_not_use_up_the_padding(tmp_path):
 
 @pytest.mark.parametrize("has_recall", [False, True])
 def test_padding_is_twice_the_work_of_a_step_that_refreshes_the_learner(tmp_path, has_recall):
-    """Executed lines stand in for CPU time, which depends on the host. Inactive offers have a refresh of their own."""
+    """Executed lines stand in for CPU time, which depends on the host."""
     catalogue = Catalogue(tuple(Offer(f"offer-{number}", number, is_paused=number == 0) for number in range(60)))
     store, event_counts = Store(Coordinator(ManualClock(), catalogue=catalogue), tmp_path), Counter()
 
@@ -104,5 +104,5 @@ def test_padding_is_twice_the_work_of_a_step_that_refreshes_the_learner(tmp_path
     finally:
         sys.settrace(previous_trace)
     padding_s = store.client.run_step()
-    assert event_counts["refresh_posterior"] >= (4 if has_recall else 2)
+    assert event_counts["refresh_posterior"] >= (2 if has_recall else 1)
     assert padding_s >= 2 * event_counts["line"] * LINE_DURATION_S

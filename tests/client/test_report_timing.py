@@ -36,9 +36,8 @@ def test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays(tmp_pa
     assert run_store(case, tmp_path)[-14:].mean() > 0.93 * rates.max() * np.mean(factors) * case.checkouts_per_day
 
 
-COUNTEREXAMPLE_SEEDS = [50010, 50031, 50068, 50259, 90194]
-"""Cases that have failed: three with weekly reports, a late outage, and a busy store with an outage at its launch."""
-LATE_OUTAGE = pytest.mark.xfail(raises=AssertionError, reason="an outage that is reported late looks like a stock-out")
+COUNTEREXAMPLE_SEEDS = [50010, 50031, 50068, 50259, 90194, 124609]
+"""Failed once: three cases with weekly reports, two late outages, and a busy store with an outage at its launch."""
 
 
 @pytest.mark.parametrize(
@@ -46,7 +45,6 @@ LATE_OUTAGE = pytest.mark.xfail(raises=AssertionError, reason="an outage that is
     [
         0,
         *(pytest.param(seed, marks=pytest.mark.slow) for seed in [*range(1, 8), *COUNTEREXAMPLE_SEEDS]),
-        pytest.param(124609, marks=[pytest.mark.slow, LATE_OUTAGE]),
     ],
 )
 def test_store_earns_as_much_as_a_learner_that_counts_only_closed_windows(tmp_path, seed):

@@ -268,7 +268,7 @@ def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability, step
                 learner.add_redemption("apple", 0.0, index % 20)
         traces.append(record_calls(functools.partial(learner.advance, 1.0)))
     del traces[0]  # The first refresh fills caches.
-    assert ("posterior", "infer_factors") in traces[0]
+    assert ("trust", "infer_factors") in traces[0]
     assert all(trace == traces[0] for trace in traces)
 
 
@@ -278,7 +278,7 @@ def test_refreshes_and_saves_of_the_learner_do_not_depend_on_eligibility(tmp_pat
         store = Store(Coordinator(ManualClock()), tmp_path / str(eligible_offer_ids))
         traces.append([])
         for second in range(70):
-            store.serve_customers(3, eligible_offer_ids=eligible_offer_ids)
+            store.serve_customers(20, eligible_offer_ids=eligible_offer_ids)
             calls = record_calls(functools.partial(store.run_for, 1))
             traces[-1] += [(second, call) for call in calls if call in (REFRESH_CALL, SAVE_CALL)]
     assert traces[0] == traces[1]

@@ -25,7 +25,7 @@ def format_checkout_id(stream_index, number=1):
 def sum_exposure(store):
     learner = store.client._decider._learner
     learner.dump()
-    return learner._table[[layout.NEW_COUNT, *range(layout.EXPOSURE, layout.REDEEMED - 1)]].sum()
+    return learner._evidence[layout.get_cohort_rows(layout.EXPOSURE)].sum()
 
 
 @settings(max_examples=25, deadline=None, derandomize=True)

@@ -5,7 +5,7 @@ import pytest
 from scipy import stats
 
 from fedbandit.learning.estimation import smoother
-from fedbandit.learning.store.posterior import infer_factors
+from fedbandit.learning.store.trust import infer_factors
 
 SEEDS = range(5)
 
@@ -45,6 +45,6 @@ def test_store_factors_equal_the_dense_posterior(seed):
     rng = np.random.default_rng(seed)
     loadings, precision, score = rng.normal(0, 0.3, (5, 20)), rng.lognormal(1, 2, 20), rng.normal(size=20)
     covariance = loadings.T @ np.linalg.inv(np.eye(5) + (loadings * precision) @ loadings.T) @ loadings
-    mean, variance = infer_factors(loadings, precision, score, np.zeros_like(loadings))
-    assert mean == pytest.approx(covariance @ score)
-    assert variance == pytest.approx(covariance.diagonal())
+    mean, variance = infer_factors(loadings[None], precision[None], score[None])
+    assert mean[0] == pytest.approx(covariance @ score)
+    assert variance[0] == pytest.approx(covariance.diagonal())

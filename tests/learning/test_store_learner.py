@@ -1,6 +1,7 @@
 import dataclasses
 import heapq
 from contextlib import suppress
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -9,16 +10,19 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from fedbandit.learning import constants
+from fedbandit.learning.store import censoring, parameters, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.learner import StoreLearner
-from fedbandit.learning.view.delay import BIN_COUNT, BIN_END_S, get_delay_bins
+from fedbandit.learning.store.saved_state import decode_state
+from fedbandit.learning.view.delay import get_delay_bins
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import ProtocolError
 from tests.learning.samples import START_S, create_catalogue, draw_extreme_model
+
+LATE_FALL = pytest.mark.xfail(raises=AssertionError, reason="a fall within the outcome window is taken for late reports")
 
 
 class LoneStore:
@@ -61,9 +65,26 @@ class LoneStore:
         self.learner.set_offers(replace(self.catalogue, offers=offers), None, self.now_s)
 
 
-def read_table(learner):
-    _, offer_ids, table, *_ = msgspec.msgpack.decode(learner.dump())
-    return np.frombuffer(table, "<f4").reshape(-1, len(offer_ids)).astype(float)
+def read_evidence(learner):
+    return decode_state(learner.dump()).evidence[:, 0].astype(float)
+
+
+def read_index_table(learner):
+    return np.array(learner.ranking._counters).T
+
+
+def capture_result(store, module, function_name):
+    """Refresh `store`, and return the result of one of the refresh's functions."""
+    function, results = getattr(module, function_name), []
+
+    def record_result(*arguments):
+        results.append(function(*arguments))
+        return results[-1]
+
+    store.learner._has_new_offers = True
+    with mock.patch.object(module, function_name, record_result):
+        store.learner.advance(store.now_s)
+    return results[0]
 
 
 @pytest.mark.parametrize("rates", [[0.01, 0.04, 0.1], [0.3, 0.6, 0.95]])
@@ -78,12 +99,13 @@ def test_delay_and_rates_are_recovered_while_most_windows_are_open(median_delay_
     store = LoneStore([0.1, 0.3], median_delay_s, outcome_window_s=7 * DAY_S)
     store.serve_checkouts(12_000, interval_s=8 * DAY_S / 12_000, offers=[0, 1])
     delays_s = median_delay_s * store.rng.lognormal(size=100_000)
-    table = read_table(store.learner)
-    report_counts = table[layout.REPORT_COUNT :][:BIN_COUNT].cumsum(axis=0)  # The mean resolves no delay of a minute.
-    medians_s = BIN_END_S[(report_counts < report_counts[-1] / 2).sum(axis=0)]
-    assert np.log(medians_s) == pytest.approx(np.log(median_delay_s), abs=0.5)
-    assert table[layout.MEAN_DELAY_S] == pytest.approx(delays_s[delays_s < 8 * DAY_S].mean(), rel=0.25, abs=120)
-    assert table[layout.MATURITY] == pytest.approx((delays_s < 0.25 * HOUR_S).mean(), abs=0.03)
+    report_counts = read_evidence(store.learner)[layout.REPORT_COUNT :].cumsum(axis=0)
+    median_bins = (report_counts < report_counts[-1] / 2).sum(axis=0)  # The mean resolves no delay of a minute.
+    assert (layout.DELAY_END_S[median_bins - 1] < median_delay_s * np.exp(0.15)).all()
+    assert (layout.DELAY_END_S[median_bins] > median_delay_s * np.exp(-0.5)).all()
+    delays = capture_result(store, censoring, "fit_delays")
+    assert delays.mean_s[0] == pytest.approx(delays_s[delays_s < 8 * DAY_S].mean(), rel=0.25, abs=600)
+    assert delays.new_share[0] == pytest.approx((delays_s < 0.5 * HOUR_S).mean(), abs=0.03)
     assert store.estimated_rates == pytest.approx([0.1, 0.3], rel=0.3)
 
 
@@ -100,7 +122,7 @@ def test_leader_has_the_highest_index_at_every_checkout(seed, median_delay_s):
     store = LoneStore([0.0, 0.03, 0.05, 0.055, 0.06], median_delay_s, seed, outcome_window_s=7 * median_delay_s)
     for index in range(3_000):
         store.serve_checkouts(1, offers=[index % 5] if index % 7 == 0 else None)
-        indexes = compute_index(*read_table(store.learner)[: layout.INDEX_ROW_COUNT], constants.STORE)
+        indexes = compute_index(*read_index_table(store.learner), parameters.STORE)
         assert indexes[int(store.learner.ranking.leader_id)] == pytest.approx(indexes.max(), rel=1e-4)
         assert indexes[int(store.learner.ranking.select_best_offer(["0", "1"]))] == pytest.approx(
             indexes[:2].max(), rel=1e-4
@@ -126,14 +148,25 @@ def create_precise_model(rates, time_s, **prior_fields):
 
 
 @pytest.mark.parametrize("is_online", [True, False])
-def test_store_checks_a_poor_offer_for_itself_only_in_a_long_outage(is_online):
-    store, served = LoneStore([0.2, 0.08]), []
+def test_store_with_a_short_horizon_checks_a_poor_offer_for_itself_only_in_a_long_outage(is_online):
+    store, served = LoneStore([0.2, 0.08], end_s=START_S + DAY_S), []
     for hour in range(8):
         if is_online or not hour:
             store.learner.set_offers(store.catalogue, create_precise_model([0.02, 0.08], store.now_s), store.now_s)
         served.append(store.serve_checkouts(1800, interval_s=2.0))
     assert np.mean(served[:4]) == 1
     assert np.mean(served[-1]) == pytest.approx(float(is_online), abs=0.05)
+
+
+def test_busy_stores_find_a_niche_that_the_view_rules_out():
+    shares = []
+    for seed in range(8):
+        store = LoneStore([0.2, 0.08], seed=seed)
+        for _ in range(3):
+            store.learner.set_offers(store.catalogue, create_precise_model([0.02, 0.08], store.now_s), store.now_s)
+            served = store.serve_checkouts(1800, interval_s=0.5)
+        shares.append((served == 0).mean())
+    assert np.mean(shares) > 0.7, shares
 
 
 def test_offer_that_many_stores_lack_is_expected_to_return_where_it_was_redeemed():
@@ -144,10 +177,10 @@ def test_offer_that_many_stores_lack_is_expected_to_return_where_it_was_redeemed
             store.learner.set_offers(store.catalogue, model, store.now_s)
             store.rates[0] = initial_rate * (hour < 2)
             store.serve_checkouts(1000, interval_s=3.6)
-        return read_table(store.learner)[layout.RETURN_HAZARD_PER_DAY, 0]
+        return capture_result(store, posterior, "filter_cohorts").return_hazard_per_s[0, 0] * DAY_S
 
-    assert get_return_hazard(0.2) == pytest.approx(constants.STORE.return_hazard_per_day, rel=0.3)
-    assert get_return_hazard(0.0) < 0.05 * constants.STORE.return_hazard_per_day
+    assert get_return_hazard(0.2) == pytest.approx(0.85, rel=0.3)
+    assert get_return_hazard(0.0) < 0.05 * 0.85
 
 
 def test_paused_offer_keeps_its_evidence_and_takes_its_late_redemptions():
@@ -173,22 +206,23 @@ def test_corrected_clock_keeps_the_evidence(offset_s):
     assert store.estimated_rates == pytest.approx(expected, rel=0.1)
 
 
-@pytest.mark.parametrize("wall_offset_s", [5 * DAY_S, 10 * 365 * DAY_S], ids=["right wall clock", "wrong wall clock"])
-def test_evidence_from_before_a_long_downtime_keeps_its_date(wall_offset_s):
-    """The view shows that the store's best offer has fallen during the downtime. A late report finds its bucket."""
-    store, now_s = LoneStore([0.2, 0.1]), START_S + 40_000 + 5 * DAY_S
+@pytest.mark.parametrize("wrong_offset_s", [5 * DAY_S, 10 * 365 * DAY_S], ids=["right wall clock", "wrong wall clock"])
+def test_evidence_from_before_a_long_downtime_keeps_its_date(wrong_offset_s):
+    """The view shows that the store's best offer has fallen during the downtime. A late report finds its cohort."""
+    store, learner_offset_s = LoneStore([0.2, 0.1]), 5 * DAY_S
     store.learner.set_clock_offset(0.0)
     store.serve_checkouts(4_000, offers=[0, 1])
-    for offset_s in (wall_offset_s, 5 * DAY_S):
+    for offset_s in (wrong_offset_s, learner_offset_s):
         store.learner.set_clock_offset(offset_s, downtime_end_s=store.now_s)
         store.learner.advance(store.now_s + offset_s)
-    store.learner = learner = StoreLearner.load(store.learner.dump())
-    old_redeemed = read_table(learner)[layout.REDEEMED, 0]
-    learner.add_redemption("0", START_S + 1, None)
-    assert read_table(learner)[layout.REDEEMED, 0] > old_redeemed
+    old_redeemed = read_evidence(store.learner)[layout.REDEEMED, 0]
+    store.learner.add_redemption("0", START_S + 1, None)
+    assert read_evidence(store.learner)[layout.REDEEMED, 0] == old_redeemed + 1
+    now_s = store.now_s + learner_offset_s
     path = {"bin_start_s": np.array([0, now_s - 2 * DAY_S]), "log_path": np.log([[0.2, 0.1], [0.02, 0.1]])}
-    learner.set_offers(store.catalogue, create_precise_model([0.02, 0.1], now_s, **path), now_s)
-    learner.advance(now_s)
+    model = create_precise_model([0.02, 0.1], now_s, **path)
+    store.learner.set_offers(store.catalogue, model, now_s)
+    store.learner.advance(now_s)
     assert store.estimated_rates == pytest.approx([0.02, 0.1], rel=0.25)
 
 
@@ -203,6 +237,26 @@ def test_niche_of_one_offer_makes_stores_test_the_others():
             served = store.serve_checkouts(1800, interval_s=2.0)
         shares.append((served == 0).mean())
     assert np.mean(shares) > 0.8, shares
+
+
+def test_worthless_offer_does_not_rank_first_when_it_is_added_again():
+    store = LoneStore([0.0, 0.1, 0.05])
+    store.serve_checkouts(6_000, offers=[0, 1, 2])
+    store.learner.set_offers(replace(store.catalogue, offers=store.catalogue.offers[1:]), None, store.now_s)
+    store.serve_checkouts(3_000, interval_s=200.0)
+    store.pause_offers()
+    assert (store.serve_checkouts(3_000) == 0).mean() < 0.03
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_store_finds_its_best_offer_under_a_view_that_reverses_its_ranking(seed):
+    rates = np.geomspace(0.02, 0.12, 20)
+    store = LoneStore(rates, seed=seed)
+    for _ in range(10):
+        model = create_precise_model(rates[::-1], store.now_s)
+        store.learner.set_offers(store.catalogue, model, store.now_s)
+        served = store.serve_checkouts(1_500, interval_s=8.0)
+    assert rates[served].mean() > 0.8 * rates.max()
 
 
 def test_loaded_learner_continues_as_the_original():
@@ -227,6 +281,38 @@ def test_released_state_keeps_its_evidence():
     assert learner.rates == pytest.approx({"0": 150 / 3_000, "1": 600 / 3_000}, rel=0.1)
 
 
+@pytest.mark.parametrize("format_version", [4, 5])
+def test_state_with_buckets_keeps_its_evidence_and_its_dates(format_version):
+    """Each of eight daily buckets has 1,000 decisions at the weight 0.5. The clock of decisions is a day behind."""
+    table, starts_s = np.zeros((119, 2), "<f4"), START_S + DAY_S * np.arange(-8, 1)
+    table[:2], table[16:24], table[25:33], table[34:43] = [[100, 100], [5, 20]], 500, [25, 100], 0.5
+    table[43:51], table[52] = DAY_S / 2, [400, 1600]
+    store = np.concatenate([[START_S, 200, 16_000, 8 * DAY_S, 0], starts_s, starts_s + DAY_S / 2, np.full(9, 2000)])
+    tables = (table, table[:0]) if format_version == 5 else (table[:52], table[52:106])
+    fields = [format_version, ["0", "1"], tables[0].tobytes(), store.tobytes(), tables[1].tobytes(), DAY_S]
+    learner = StoreLearner.load(msgspec.msgpack.encode(fields))
+    learner.add_redemption("0", START_S - 1.5 * DAY_S, None)
+    evidence = read_evidence(learner)
+    assert evidence[layout.get_cohort_rows(layout.EXPOSURE)].sum(axis=0).tolist() == [8100, 8100]
+    assert evidence[layout.REDEEMED + layout.LAST - 2 : layout.OFFSET_S, 0].tolist() == [50, 51, 5]
+    assert evidence[layout.REPORT_COUNT :].sum(axis=0).tolist() == [400, 1600]
+    learner.set_offers(create_catalogue(2), None, START_S + 10)
+    learner.advance(START_S + 10)
+    assert learner.rates == pytest.approx({"0": 0.05, "1": 0.2}, rel=0.05)
+
+
+def test_state_with_a_downtime_dates_late_reports_from_before_it():
+    """Format 5 with daily buckets. The clock of decisions lacks five days that precede the last two buckets."""
+    table, starts_s = np.zeros((119, 1), "<f4"), START_S + DAY_S * np.array([0, 1, 2, 3, 4, 5, 6, 12, 13])
+    table[16:24], table[34:43] = 500, 1
+    store = np.concatenate([[starts_s[-1], 0, 4000, 8 * DAY_S, 0], starts_s, starts_s + DAY_S / 2, np.full(9, 500)])
+    fields = [5, ["0"], table.tobytes(), store.tobytes(), b"", 5 * DAY_S, [START_S + 7 * DAY_S, 5 * DAY_S]]
+    learner = StoreLearner.load(msgspec.msgpack.encode(fields))
+    for day in (1.5, 6.5, 7.5):
+        learner.add_redemption("0", START_S + day * DAY_S, None)
+    assert read_evidence(learner)[layout.OFFSET_S - 9 : layout.OFFSET_S, 0].tolist() == [0, 1, 0, 0, 0, 0, 1, 1, 0]
+
+
 @given(
     changes=st.lists(st.tuples(st.integers(0, 10_000), st.integers(0, 255)), max_size=4), length=st.integers(0, 3_000)
 )
@@ -237,7 +323,7 @@ def test_damaged_state_is_refused_or_loads(changes, length):
     for index, value in changes:
         data[index % len(data)] = value
     with suppress(ProtocolError):
-        assert len(StoreLearner.load(bytes(data[:length])).rates) == 2
+        assert len(StoreLearner.load(bytes(data[:length])).offer_ids) == 2
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -281,7 +367,7 @@ def test_retiring_and_adding_offers_has_the_effect_of_pausing_and_resuming_them(
         store.serve_checkouts(10)
         store.pause_offers()
         store.serve_checkouts(1)
-        results.append(read_table(store.learner)[: layout.INDEX_ROW_COUNT])
+        results.append(read_index_table(store.learner))
     assert results[1] == pytest.approx(results[0], rel=1e-4)
 
 
@@ -332,7 +418,7 @@ def test_new_window_keeps_the_histogram_of_delays(old_window_s, window_s):
     for each_s in (old_window_s, window_s):
         store.learner = StoreLearner.load(store.learner.dump())
         store.learner.set_offers(create_catalogue(1, outcome_window_s=each_s), None, store.now_s)
-        histograms.append(read_table(store.learner)[layout.REPORT_COUNT :][:BIN_COUNT])
+        histograms.append(read_evidence(store.learner)[layout.REPORT_COUNT :])
     assert histograms[1].sum() == pytest.approx(histograms[0].sum(), rel=1e-5)
     assert np.allclose(*histograms, atol=1e-4)
 
@@ -348,7 +434,6 @@ def test_most_stores_find_a_best_offer_within_ten_days_of_its_late_arrival():
     assert np.mean(shares) > 0.75, shares
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="short tests do not outweigh the decisions without a redemption")
 def test_store_finds_a_best_offer_that_could_not_be_redeemed_at_first():
     store = LoneStore([0.0, 0.03, 0.035, 0.04, 0.045])
     store.serve_checkouts(1000, interval_s=30.0, offers=[0, 1, 2, 3, 4])
@@ -367,7 +452,6 @@ def test_closed_evidence_keeps_the_best_offer_once_the_first_late_reports_have_a
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="until late reports arrive, their absence looks like a stock-out")
 def test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window():
     shares = []
     for seed in range(4):
@@ -378,7 +462,7 @@ def test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window():
     assert min(shares) > 0.95, shares
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a fall within the outcome window is taken for late reports")
+@LATE_FALL
 def test_stores_drop_a_fallen_offer_once_its_reports_have_arrived():
     shares = []
     for seed in range(3):
@@ -390,8 +474,7 @@ def test_stores_drop_a_fallen_offer_once_its_reports_have_arrived():
     assert np.mean(shares) < 0.3, shares
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a fall within the outcome window is taken for late reports")
-@pytest.mark.parametrize("fallen_rate", [0.0, 0.02])
+@pytest.mark.parametrize("fallen_rate", [0.0, pytest.param(0.02, marks=LATE_FALL)])
 def test_stores_drop_a_fallen_offer_long_before_a_long_window_closes(fallen_rate):
     shares = []
     for seed in range(2):
@@ -402,7 +485,7 @@ def test_stores_drop_a_fallen_offer_long_before_a_long_window_closes(fallen_rate
     assert np.mean(shares) < 0.3, shares
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a fall within the outcome window is taken for a late batch")
+@LATE_FALL
 def test_store_drops_a_fallen_offer_whose_delayed_reports_come_in_nightly_batches():
     store, shares = LoneStore([0.09, 0.06, 0.04, 0.03], 1.5 * DAY_S, outcome_window_s=7 * DAY_S), []
     store.delay_log_sd = 0.3

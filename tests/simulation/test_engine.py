@@ -12,13 +12,11 @@ from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import HOUR_S
-from fedbandit.simulation import population, simd, store_kernels
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
 from fedbandit.simulation.population import StorePopulation
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.store_kernels import compile_decision_loop
 from fedbandit.simulation.workload import save_workload
 
 
@@ -78,35 +76,21 @@ class FixedOfferLearner(Learner):
         step.serve_offers(self.stores, np.zeros_like(self.stores), step.decision_count.copy())
 
 
-def assert_equal_decisions(is_too_wide_for_simd, end_s):
-    workload = replace(generate_workload("week", 4), offer_value=np.linspace(0.5, 2, 60))
-    if is_too_wide_for_simd:
-        copies = np.arange(simd.MAX_WIDTH + 20) % workload.offer_count
-        scale = np.random.default_rng(0).uniform(0.5, 1, len(copies))
-        offer_fields = {name: getattr(workload, name)[copies] for name in ("offer_start_s", "offer_end_s")}
-        workload = replace(
-            workload,
-            **offer_fields,
-            offer_value=workload.offer_value[copies] * scale,
-            redemption_rate=workload.redemption_rate.take(copies, axis=2),
-        )
+@pytest.mark.parametrize("offer_count", [60, 276])
+def test_population_and_store_learner_make_the_same_decisions(offer_count):
+    workload, copies = generate_workload("week", 4), np.arange(offer_count) % 60
+    scale = np.where(np.arange(offer_count) < 60, 1.0, np.random.default_rng(0).uniform(0.5, 1, offer_count))
+    workload = replace(
+        workload,
+        **{name: getattr(workload, name)[copies] for name in ("offer_start_s", "offer_end_s")},
+        offer_value=np.linspace(0.5, 2, 60)[copies] * scale,
+        redemption_rate=workload.redemption_rate.take(copies, axis=2),
+    )
     workload.offer_start_s[:10], workload.offer_end_s[10:20] = 1000.0, 2000.0
-    settings = Settings(end_s=end_s)
+    settings = Settings(end_s=2 * HOUR_S)
     compiled, client = (run_learner(workload, each, settings) for each in (PopulationLearner, ClientLearner))
     assert compiled.regret.min() > 0
     assert compiled.regret == pytest.approx(client.regret, rel=1e-9)
-
-
-@pytest.mark.parametrize("is_too_wide_for_simd", [False, pytest.param(True, marks=pytest.mark.slow)])
-def test_population_and_store_learner_make_the_same_decisions(is_too_wide_for_simd):
-    assert_equal_decisions(is_too_wide_for_simd, 2 * HOUR_S)
-
-
-def test_interpreted_wide_population_and_store_learner_make_the_same_decisions(monkeypatch):
-    """The slow case spends almost all of its time on compiling the decision loop, which runs as Python here."""
-    monkeypatch.setattr(population, "compile_decision_loop", lambda width: compile_decision_loop(width).py_func)
-    monkeypatch.setattr(store_kernels, "borrow_arrays", lambda arrays: arrays)
-    assert_equal_decisions(True, HOUR_S)
 
 
 def test_regret_of_a_fixed_offer_matches_the_closed_form():

@@ -37,50 +37,14 @@ STORE_DRIFT_SHARE = 0.23  # The drift between stores, over the chain's.
 
 
 class StoreConstants(NamedTuple):
-    """A tuple, because compiled code cannot see a changed global."""
+    """What the chain assumes about a store. `store.parameters` has the store's own parameters."""
 
-    bonus_scale: float = 0.84  # Of the index's z-score.
-    horizon_scale: float = 0.6  # Of the horizon in that z-score.
-    skew: float = 1.2  # Of the index's second-order term, for the lognormal's right tail.
-    drift_horizon_scale: float = 0.35  # The drift, over the posterior's variance, that ends the horizon.
     max_horizon_s: float = 28 * 86_400.0  # No exploration is planned further ahead.
-    pending_lifetime_s: float = 3600.0  # The time constant with which a stale view's pending variance returns.
     min_dispersion: float = 0.1  # A lower bound on the binomial variance's factor 1 - rate.
-    jump_hazard_per_day: float = 0.001  # Of an offer in one store.
     jump_variance: float = 0.7  # Of a jump, and of an outlier.
     path_step_share: float = 0.22  # The variance between stores of a step in the path, over its square.
-    excess_drift_per_day: float = 0.004  # The scale of a store's drift beyond the view's.
-    misfit_odds: float = 0.01  # That an offer's evidence is far from the view for a reason that the view lacks.
     rise_hazard_per_day: float = 1.6e-5  # That an offer becomes a store's best, unseen by the chain.
-    outage_rise_s: float = 2500.0  # A rise's probability in a long outage times its duration. Local events cut links.
-    return_hazard_per_day: float = 0.85  # That a leading offer returns after a fall.
-    unavailable_odds: float = 0.01  # That an offer without redemptions could not be redeemed so far.
-    arrival_hazard_per_day: float = 0.03  # That such an offer becomes redeemable.
     rise_ratio: float = 1.7  # A risen offer's revenue over the previous best.
-    test_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise or a fall costs.
-    delay_prior_report_count: float = 5.0  # The weight of its window class in an offer's delays.
-    delay_memory_s: float = 1.5 * 86_400.0  # Plus five mean delays, the time constant of a report's weight.
-    batch_odds: float = 0.005  # That an open bucket's reported share is far from the mean for its age.
-    batch_bucket_count: float = 3.0  # The buckets that wait for the same batch, and so have the same error.
-    level_rise_odds: float = 0.03  # That the store's level rises between two buckets.
-    level_fall_odds: float = 1e-5  # That it falls. Below `level_outlier_odds`, so that a fall needs two offers.
-    level_outlier_odds: float = 3e-5  # That one offer departs from its bucket's level.
-    level_return_odds: float = 4.0  # That all older buckets have the present level, and not the next bucket's.
-    older_level_odds: float = 0.5  # That a bucket has the older buckets' level, and not the next one's.
-    reference_outlier_odds: float = 0.003  # That an offer's evidence is no reference for older buckets' levels.
-    level_prior_count: float = 1.2  # The redemptions that the prior of a level or of an offer's rate stands for.
-    bucket_variance: float = 0.016  # Of an offer between buckets, apart from their levels.
-    level_fit_variance: float = 0.03  # The same across a jump of the level.
-    selection_gain: float = 0.8  # The rise in log rate, in the prior's standard deviations, from better offers.
-    pooled_variance: float = 0.08  # Of a level that is compared across different offers.
-    pooled_expected_share: float = 0.15  # The weight of expected redemptions in that comparison's dispersion.
-    transition_odds: float = 0.5  # That an offer was served only in the low part of a bucket next to an outage.
-    min_transition_ratio: float = 1.8  # Smaller jumps of the level discount no evidence.
-    peak_memory_s: float = 60 * 86_400.0  # The time constant with which a fallen offer's return becomes less likely.
-    min_plausible_rate: float = 1e-3  # Unless the prior says otherwise, a lower rate is likely to be 0.
-    unredeemed_share: float = (
-        0.02  # Of the decisions, for an offer that is never redeemed but would pay at such a rate.
-    )
 
 
 STORE = StoreConstants()

@@ -4,21 +4,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.store import cohorts, parameters
 from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.index import compute_index
+from fedbandit.learning.store.learner import compute_relative_values
+from fedbandit.learning.store.posterior import refresh_posterior
+from fedbandit.learning.store.priors import Offers, StorePriors
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
-from fedbandit.simulation import simd
 from fedbandit.simulation.engine import Settings, Step
-from fedbandit.simulation.parallel import run_store_ranges
 from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
-from fedbandit.simulation.store_kernels import StepArrays, StoreArrays, compile_decision_loop, move_columns
+from fedbandit.simulation.store_kernels import StepArrays, serve_customers
 from fedbandit.simulation.workload import Campaign
 
 BATCH_GROWTH = 0.02
 NO_COLUMN = -1
+REFRESH_CELL_COUNT = 8000
+"""The stores times the offers of one refresh, at which its arrays stay in the processor's cache."""
 
 
 class Outcomes(NamedTuple):
@@ -43,27 +47,18 @@ class StorePopulation:
         self._records_outcomes = records_outcomes or self._is_delayed
         self._campaign, self._settings, self._batch_growth = campaign, settings, batch_growth
         self._rng = np.random.default_rng([settings.seed, 1])
-        store_count, start_s, end_s = campaign.store_count, campaign.offer_start_s, campaign.offer_end_s
-        max_active_count = np.max(np.count_nonzero((start_s <= start_s[:, None]) & (start_s[:, None] < end_s), axis=1))
-        self._width = width = simd.choose_width(max_active_count)
-        self._run_decisions = compile_decision_loop(width if width <= simd.MAX_WIDTH else 0)
-        self.state = StoreArrays(
-            tables=simd.allocate_aligned(store_count, layout.OFFER_ROW_COUNT, width),
-            vectors=np.tile(layout.create_store_vector(0.0), (store_count, 1)),
-            priors=np.zeros((1, layout.PRIOR_ROW_COUNT, width)),
-            scalars=np.zeros((1, layout.PRIOR_ENTRY_COUNT)),
-            prior_slot=np.zeros(store_count, np.int64),
-            applied_priors=simd.allocate_aligned(store_count, 2, width),
-            has_new_prior=np.ones(store_count, bool),
-            shown=np.zeros((store_count, width), np.int64),
-            redeemed=np.zeros((store_count, width), np.int64),
-        )
+        store_count = campaign.store_count
+        self.evidence, self.schedule = layout.create_evidence(store_count, 0), layout.create_schedule(store_count, 0.0)
+        self.index_table = np.zeros((layout.INDEX_ROW_COUNT, store_count, 0), np.float32)
         self.offers = np.zeros(0, np.int64)
         """The active offers, in the order of the tables' columns."""
         self.columns = np.full(campaign.offer_count, NO_COLUMN)
+        self.slots = np.zeros(store_count, np.int64)
         self._models: dict[int, SegmentModel | None] = {0: None}
+        self._packed_slots: set[int] = set()
         self._free_slots: list[int] = []
-        self._default_prior = create_default_prior(np.zeros(0), np.zeros(0), 0.0)
+        self._slot_count = 1
+        self._has_new_prior = np.ones(store_count, bool)
         self._queue = RedemptionQueue()
 
     def set_model(self, stores: IntArray, model: SegmentModel) -> None:
@@ -71,10 +66,8 @@ class StorePopulation:
         if not self._free_slots:
             self._reclaim_slots()
         slot = self._free_slots.pop()
-        self._models[slot] = model
-        self._pack_prior(slot)
-        self.state.prior_slot[stores] = slot
-        self.state.has_new_prior[stores] = True
+        self._models[slot], self.slots[stores], self._has_new_prior[stores] = model, slot, True
+        self._packed_slots.discard(slot)
 
     def run_shared_decisions(
         self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray, rate_factors: FloatArray | float = 1.0
@@ -86,49 +79,33 @@ class StorePopulation:
         """
         self._assign_columns(step.active, step.start_s)
         shown, redeemed = step.serve_offers(stores, offers, counts, rate_factors)
-        is_active, state = self.columns[offers] != NO_COLUMN, self.state
-        cells = stores[is_active], self.columns[offers[is_active]]
-        np.add.at(state.vectors[:, layout.NEW_CHECKOUT_COUNT], stores, shown)
-        np.add.at(state.tables[:, layout.NEW_COUNT], cells, shown[is_active])
-        if self._records_outcomes:
-            np.add.at(state.shown, cells, shown[is_active])
-            np.add.at(state.redeemed, cells, redeemed[is_active])
-        if not self._is_delayed:
-            for row in (layout.NEW_REDEEMED, layout.REPORT_COUNT):
-                np.add.at(state.tables[:, row], cells, redeemed[is_active])
+        is_active = self.columns[offers] != NO_COLUMN
+        np.add.at(self.schedule[layout.NEW_CHECKOUT_COUNT], stores, shown)
+        self.schedule[layout.LAST_CHECKOUT_S, stores] = step.start_s
+        if is_active.any():
+            cells = stores[is_active], self.columns[offers[is_active]]
+            np.add.at(self.index_table[layout.NEW_COUNT], cells, shown[is_active])
+            np.add.at(self._shown, cells, shown[is_active])
+            np.add.at(self._redeemed, cells, redeemed[is_active])
+            if not self._is_delayed:
+                np.add.at(self.index_table[layout.NEW_REDEEMED], cells, redeemed[is_active])
+            self._has_stale_indexes[stores] = True
         return shown, redeemed
 
     def run_private_decisions(self, step: Step) -> Outcomes | None:
         """Serve the rest of the step. With `records_outcomes`, return all of its decisions, shared ones too."""
         self._assign_columns(step.active, step.start_s)
-        state, customers, campaign = self.state, step.customers, self._campaign
+        if not len(self.offers):
+            return Outcomes._make(np.zeros((4, 0), np.int64)) if self._records_outcomes else None
         if step.decision_count.any():
-            if self._is_delayed:
-                self._report_redemptions(step.start_s)
-            arrays = StepArrays(
-                start_s=step.start_s,
-                end_s=step.end_s,
-                is_delayed=self._is_delayed,
-                records_outcomes=self._records_outcomes,
-                batch_growth=self._batch_growth,
-                offers=self.offers,
-                offer_rows=self._select_columns(np.array([campaign.offer_value, campaign.offer_end_s])),
-                class_values=self._select_columns(customers.can_serve * campaign.offer_value),
-                decision_count=step.decision_count,
-                rates=customers.rates,
-                best_value=customers.best_value,
-                streams=customers.streams,
-                regret=customers.regret,
-            )
-            run_store_ranges(
-                lambda first, end: self._run_decisions(state, arrays, first, end, constants.STORE), len(state.tables)
-            )
+            self._report_redemptions(step.start_s)
+            self._serve_stores(step)
         step.decision_count[:] = 0
         if not self._records_outcomes:
             return None
-        cells = stores, columns = np.divmod(np.flatnonzero(state.shown != 0), self._width)
-        outcomes = Outcomes(stores, self.offers[columns], state.shown[cells], state.redeemed[cells])
-        state.shown[cells] = state.redeemed[cells] = 0
+        cells = stores, columns = np.divmod(np.flatnonzero(self._shown != 0), len(self.offers))
+        outcomes = Outcomes(stores, self.offers[columns], self._shown[cells], self._redeemed[cells])
+        self._shown[cells] = self._redeemed[cells] = 0
         if self._is_delayed:
             stores, offers = (np.repeat(each, outcomes.redeemed) for each in outcomes[:2])
             decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
@@ -136,48 +113,122 @@ class StorePopulation:
             self._queue.add_redemptions(Redemptions(stores, offers, decision_s, report_s))
         return outcomes
 
+    def _serve_stores(self, step: Step) -> None:
+        """In each round, every store refreshes if that is due, and then serves until its next refresh."""
+        customers, stores = step.customers, np.flatnonzero(step.decision_count)
+        arrays = StepArrays(
+            self._is_delayed,
+            self._batch_growth,
+            self.offers,
+            np.ascontiguousarray((customers.can_serve * self._campaign.offer_value)[:, self.offers]),
+            customers.rates,
+            customers.best_value,
+            customers.streams,
+            customers.regret,
+            self._shown,
+            self._redeemed,
+        )
+        self._pack_priors(stores)
+        served, is_due = np.zeros(len(stores), np.int64), self._has_changed_prior(stores)
+        while len(stores):
+            total = step.decision_count[stores]
+            now_s = step.start_s + (step.end_s - step.start_s) * served / total
+            is_due |= cohorts.is_refresh_due(
+                self.schedule[:, stores], now_s, self.priors.has_cycles[self.slots[stores]]
+            )
+            self._refresh_stores(stores[is_due], now_s[is_due])
+            if len(stale := stores[self._has_stale_indexes[stores]]):
+                self._indexes[stale] = compute_index(*self.index_table[:, stale].astype(float), parameters.STORE)  # type: ignore[call-arg]
+                self._has_stale_indexes[stale] = False
+            schedule = self.schedule[: layout.OBSERVED_S, stores]
+            counts = np.minimum(total - served, cohorts.count_checkouts_until_refresh(schedule))
+            rotations = schedule.sum(axis=0).astype(np.int64)
+            serve_customers(self.index_table, self._indexes, arrays, stores, counts, rotations, parameters.STORE)
+            self.schedule[layout.NEW_CHECKOUT_COUNT, stores] += counts
+            self.schedule[layout.LAST_CHECKOUT_S, stores] = (
+                step.start_s + (step.end_s - step.start_s) * (served + counts - 1) / total
+            )
+            is_left = served + counts < total
+            stores, served, is_due = stores[is_left], (served + counts)[is_left], np.zeros(is_left.sum(), bool)
+
+    def _refresh_stores(self, due_stores: IntArray, due_s: FloatArray) -> None:
+        chunk_count = -(-len(due_stores) * len(self.offers) // REFRESH_CELL_COUNT)
+        for chunk in np.array_split(np.arange(len(due_stores)), chunk_count) if chunk_count else ():
+            stores, slots = due_stores[chunk], self.slots[due_stores[chunk]]
+            evidence, schedule = self.evidence.take(stores, axis=1), self.schedule.take(stores, axis=1)
+            new_count, new_redeemed = self.index_table[: layout.SUCCESSES, stores]
+            evidence[layout.EXPOSURE + layout.LAST] = new_count
+            evidence[layout.REDEEMED + layout.LAST] += new_redeemed
+            if not self._is_delayed:
+                evidence[layout.REPORT_COUNT] += new_redeemed
+                schedule[layout.NEW_REPORT_COUNT] = new_redeemed.sum(axis=1)
+            refresh = refresh_posterior(
+                evidence, schedule, self.priors, slots, self._offer_facts, due_s[chunk], parameters.STORE
+            )
+            self.evidence[:, stores], self.schedule[:, stores] = evidence, schedule
+            self.index_table[:, stores], self._has_stale_indexes[stores] = refresh.index_table, True
+            self._applied_priors[:, stores] = self.priors.rate[slots], self.priors.variance[slots]
+
+    def _has_changed_prior(self, stores: IntArray) -> BoolArray:
+        """Return whether a new prior differs enough from the last one to be applied before the next regular refresh."""
+        has_changed: BoolArray = self._has_new_prior[stores]
+        self._has_new_prior[stores], members = False, stores[has_changed]
+        rate, variance = self.priors.rate[self.slots[members]], self.priors.variance[self.slots[members]]
+        applied_rate, applied_variance = self._applied_priors[:, members]
+        change = (applied_rate / rate - 1.0) ** 2 + 0.1 * np.abs(variance - applied_variance)
+        has_changed[has_changed] = (change >= 4 * self._batch_growth * variance).any(axis=1) | (applied_rate[:, 0] == 0)
+        return has_changed
+
     def _report_redemptions(self, now_s: float) -> None:
-        tables, vectors = self.state.tables, self.state.vectors
         if redemptions := self._queue.take_redemptions(now_s):
             is_active = self.columns[redemptions.offers] != NO_COLUMN
             stores, offers, decision_s, report_s = (field[is_active] for field in redemptions)
-            rows, columns = layout.REPORT_COUNT + delay.get_delay_bins(report_s - decision_s), self.columns[offers]
-            np.add.at(tables, (stores, rows, columns), 1.0)
-            layout.add_redemptions(tables, vectors, stores, columns, decision_s)
+            delay_bins, columns = layout.DELAY_BINS[delay.get_delay_bins(report_s - decision_s)], self.columns[offers]
+            np.add.at(self.evidence, (layout.REPORT_COUNT + delay_bins, stores, columns), np.float32(1))
+            np.add.at(self.schedule[layout.NEW_REPORT_COUNT], stores, 1.0)
+            cohort = layout.find_cohorts(self.schedule, stores, decision_s)
+            old, new = cohort < layout.LAST, cohort == layout.LAST
+            np.add.at(self.evidence, (layout.REDEEMED + cohort[old], stores[old], columns[old]), np.float32(1))
+            np.add.at(self.index_table[layout.NEW_REDEEMED], (stores[new], columns[new]), np.float32(1))
+            self._has_stale_indexes[stores[new]] = True
 
     def _reclaim_slots(self) -> None:
         """Free the slots that no store uses, and double their number if fewer than half are free."""
-        state, slot_count = self.state, len(self.state.priors)
-        self._models = {slot: self._models[slot] for slot in np.flatnonzero(np.bincount(state.prior_slot)).tolist()}
-        if 2 * len(self._models) > slot_count:
-            priors = simd.allocate_aligned(2 * slot_count, layout.PRIOR_ROW_COUNT, self._width)
-            priors[:slot_count] = state.priors
-            self.state = state._replace(priors=priors, scalars=np.tile(state.scalars, (2, 1)))
-        self._free_slots = [slot for slot in range(len(self.state.priors)) if slot not in self._models]
+        self._models = {slot: self._models[slot] for slot in np.flatnonzero(np.bincount(self.slots)).tolist()}
+        if 2 * len(self._models) > self._slot_count:
+            self._slot_count *= 2
+            self._packed_slots.clear()
+        self._free_slots = [slot for slot in range(self._slot_count) if slot not in self._models]
 
-    def _pack_prior(self, slot: int) -> None:
-        if len(self.offers):
+    def _pack_priors(self, stores: IntArray) -> None:
+        for slot in set(np.flatnonzero(np.bincount(self.slots[stores])).tolist()) - self._packed_slots:
             model = self._models[slot]
             prior = self._default_prior if model is None else model.get_prior(self.offers, self._default_prior)
-            table, self.state.scalars[slot] = layout.pack_prior(prior, self._campaign.offer_value[self.offers])
-            self.state.priors[slot, :, : len(self.offers)] = table
+            packed = StorePriors.pack(prior, self._offer_facts)
+            if not self._packed_slots:
+                self.priors: StorePriors = StorePriors._make(each.repeat(self._slot_count, axis=0) for each in packed)
+            for name in StorePriors._fields:
+                getattr(self.priors, name)[slot] = getattr(packed, name)[0]
+            self._packed_slots.add(slot)
 
     def _assign_columns(self, active: BoolArray, now_s: float) -> None:
         """Give each active offer a column. An offer is active only once, so the evidence on the others is dropped."""
-        offers, state = np.flatnonzero(active), self.state
+        offers, campaign = np.flatnonzero(active), self._campaign
         if np.array_equal(offers, self.offers):
             return
-        move_columns(state.tables, self.columns[offers], layout.create_offer_table(1)[:, 0])
-        self.offers, self.columns = offers, np.where(active, np.cumsum(active) - 1, NO_COLUMN)
-        self._default_prior = create_default_prior(
-            self._campaign.offer_value[offers], np.full(len(offers), np.nan), now_s
+        # `NO_COLUMN` selects the zeros that are appended.
+        self.evidence, self.index_table = (
+            np.pad(table, ((0, 0), (0, 0), (0, 1))).take(self.columns[offers], axis=2)
+            for table in (self.evidence, self.index_table)
         )
-        for slot in self._models:
-            self._pack_prior(slot)
-        state.applied_priors[:], state.has_new_prior[:] = 0.0, True
-        layout.set_windows(state.tables, np.arange(len(offers)), np.full(len(offers), self._settings.outcome_window_s))
-
-    def _select_columns(self, rows: FloatArray) -> FloatArray:
-        selected = np.ones((len(rows), self._width))
-        selected[:, : len(self.offers)] = rows[:, self.offers]
-        return selected
+        self.offers, self.columns = offers, np.where(active, np.cumsum(active) - 1, NO_COLUMN)
+        shape = campaign.store_count, len(offers)
+        self._shown, self._redeemed = np.zeros((2, *shape), np.int64)
+        self._indexes, self._has_stale_indexes = np.zeros(shape), np.ones(campaign.store_count, bool)
+        self._applied_priors, self._has_new_prior[:] = np.zeros((2, *shape), np.float32), True
+        self._packed_slots.clear()
+        if len(offers):
+            values = compute_relative_values(campaign.offer_value[offers])
+            windows_s = np.full(len(offers), self._settings.outcome_window_s)
+            self._offer_facts = Offers.create(values, campaign.offer_end_s[offers], windows_s)
+            self._default_prior = create_default_prior(values, np.full(len(offers), np.nan), now_s)

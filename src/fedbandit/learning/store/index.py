@@ -1,7 +1,7 @@
 """The finite-horizon upper confidence bound that ranks a store's offers."""
 
 from fedbandit.learning.arrays import Number
-from fedbandit.learning.constants import StoreConstants
+from fedbandit.learning.store.parameters import StoreParameters
 
 FALL_RATIO = 0.1
 """The rate after a fall, over that before it."""
@@ -22,9 +22,9 @@ def compute_index(
     rise_rate: Number,
     rise_log_ratio: Number,
     fall_odds: Number,
-    constants: StoreConstants,
+    parameters: StoreParameters,
 ) -> Number:
-    """Return an approximate Gittins index of a redemption rate. The arguments are the offer table's first rows.
+    """Return an approximate Gittins index of a redemption rate. The arguments are the index table's rows.
 
     The posterior has a Beta body and two point masses. The body's z-score grows with `horizon` relative to `trials`,
     and pending decisions narrow it without moving its mean. A point mass counts by its odds times the ratio of what
@@ -33,11 +33,11 @@ def compute_index(
     new_exposure, old_rate = maturity * new_count, successes / trials
     rate = (successes + new_redeemed) / (trials + new_exposure)
     size = trials + pending_count + new_count
-    log_term = 32.0 * ((1.0 + constants.horizon_scale * horizon / size) ** 0.03125 - 1.0)  # About log(1 + x).
-    bonus = constants.bonus_scale * (log_term * abs(rate - rate * rate) / size) ** 0.5
-    body = rate + bonus * (1.0 + constants.skew * bonus / rate)
-    # Pending decisions count against a rise, so that a test waits for its outcomes.
-    rise_exponent = new_redeemed * rise_log_ratio - (new_count + pending_count) * (rise_rate - old_rate)
+    log_term = 32.0 * ((1.0 + parameters.horizon_scale * horizon / size) ** 0.03125 - 1.0)  # About log(1 + x).
+    bonus = parameters.bonus_scale * (log_term * abs(rate - rate * rate) / size) ** 0.5
+    body = rate + bonus * (1.0 + parameters.skew * bonus / rate)
+    # New decisions count against a rise at once, so that a test waits for its outcomes.
+    rise_exponent = new_redeemed * rise_log_ratio - new_count * (rise_rate - old_rate)
     fall_exponent = new_redeemed * FALL_LOG_RATIO + new_exposure * (1.0 - FALL_RATIO) * old_rate
     rise = rise_odds * _E ** (rise_exponent / (1.0 + abs(rise_exponent) / _MAX_EXPONENT))
     fall = fall_odds * _E ** (fall_exponent / (1.0 + abs(fall_exponent) / _MAX_EXPONENT))

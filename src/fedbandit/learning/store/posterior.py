@@ -1,289 +1,238 @@
-"""A store's posterior over its redemption rates: the periodic refresh, off the decision path.
+"""The refresh: from a store's evidence and the view to the arguments of its index. docs/learning.md states the model.
 
-Every function here uses only the numpy subset that `simulation.simd` compiles, and branches on no outcome.
+Invariant: which operations a refresh executes, and on how many values, depends on no outcome.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.constants import OUTLIER_PROBABILITY, StoreConstants
+from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.store import censoring, cohorts, point_masses
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.bucket_weights import weigh_open_buckets
-from fedbandit.learning.store.delay_fit import fit_delays
-from fedbandit.learning.store.history import (
-    choose_merged_bucket,
-    close_bucket,
-    compute_cycle_factor,
-    compute_deviance,
-    compute_tail_variance,
-    filter_buckets,
-)
-from fedbandit.learning.store.levels import compute_mean_level, discount_transitions, fit_levels
-from fedbandit.learning.view.delay import BIN_COUNT
-from fedbandit.learning.view.prior import MAX_FACTOR_COUNT, compute_tail_probability
+from fedbandit.learning.store.history import Dynamics, History, estimate_excess_drift, filter_cohorts
+from fedbandit.learning.store.likelihood import TINY, clip_values, compute_odds, pool_cohorts, sum_offers
+from fedbandit.learning.store.parameters import StoreParameters
+from fedbandit.learning.store.priors import Offers, StorePriors
+from fedbandit.learning.store.state import LAST, Table, get_cohort_rows, to_column
+from fedbandit.learning.store.trust import ViewPrior, fit_usual_rates
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
-# The schedule trades CPU time for freshness. A refresh is also due on the hour, when the cycles change.
-REFRESH_GROWTH = 0.15  # The new checkouts that make a refresh due, as a share of the earlier ones.
-MIN_REFRESH_CHECKOUT_COUNT = 8.0
-MAX_REFRESH_CHECKOUT_COUNT = 1500.0
-CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
-SCRATCH_ROW_COUNT = max(layout.SCRATCH_REPORT_COUNT + BIN_COUNT, 2 + MAX_FACTOR_COUNT)
+MAX_HORIZON_S = 28 * DAY_S
+"""No exploration is planned further ahead."""
+PENDING_LIFETIME_S = HOUR_S
+"""The time constant with which a stale view's pending variance returns."""
+MIN_DISPERSION = 0.1
+"""A lower bound on the binomial variance's factor 1 - rate."""
+_MIN_VARIANCE = 1e-5
+_MIN_EXPOSURE_PER_REDEMPTION = 0.1  # A redemption's decision may have been counted in another cohort.
+_MAX_DRIFT_OPEN_SHARE = 0.03
+_PRESENT_LEVEL_EXPONENT = 8
+_OPEN_MEAN_DELAY_COUNT = 4.0  # Reports may also arrive after a window that is too short.
 
 
-def count_checkouts_until_refresh(store: FloatArray) -> int:
-    threshold = max(MIN_REFRESH_CHECKOUT_COUNT, REFRESH_GROWTH * store[layout.CHECKOUT_COUNT])
-    return int(min(threshold, MAX_REFRESH_CHECKOUT_COUNT) - store[layout.NEW_CHECKOUT_COUNT])
+class Refresh(NamedTuple):
+    """
+    Attributes:
+        index_table: With the rows of `compute_index`.
+        rates: The posterior means, without the cycles.
+        merge, report_retention: What to do to the evidence of offers that were not refreshed.
+    """
 
-
-def is_refresh_due(store: FloatArray, now_s: float) -> bool:
-    return bool(count_checkouts_until_refresh(store) <= 0 or now_s // HOUR_S != store[layout.REFRESH_TIME_S] // HOUR_S)
-
-
-def get_checkouts_per_s(store: FloatArray) -> float:
-    return float((store[layout.CHECKOUT_COUNT] + 1.0) / (store[layout.OBSERVED_S] + 10.0))
-
-
-def record_refresh(store: FloatArray, now_s: float) -> None:
-    """Move the new checkouts into the checkout rate."""
-    elapsed_s = max(0.0, now_s - store[layout.REFRESH_TIME_S])
-    retention = np.exp(-elapsed_s / CHECKOUT_RATE_MEMORY_S)
-    store[layout.CHECKOUT_COUNT] = retention * store[layout.CHECKOUT_COUNT] + store[layout.NEW_CHECKOUT_COUNT]
-    store[layout.OBSERVED_S] = retention * store[layout.OBSERVED_S] + min(elapsed_s, DAY_S)
-    store[layout.NEW_CHECKOUT_COUNT], store[layout.REFRESH_TIME_S] = 0.0, now_s
+    index_table: Table
+    rates: Table
+    merge: cohorts.Merge
+    report_retention: Table
 
 
 def refresh_posterior(
-    table: FloatArray,
-    store: FloatArray,
-    prior: FloatArray,
-    scalars: FloatArray,
-    values: FloatArray,
-    end_s: FloatArray,
-    scratch: FloatArray,
-    now_s: float,
-    constants: StoreConstants,
-) -> None:
-    """Bring `table` and `store` to `now_s`, under the packed prior (`prior`, `scalars`).
-
-    `end_s` is, per offer, the time after which nothing that is learned can be used.
-    """
-    merged_bucket = -1
-    if store[layout.NEW_CHECKOUT_COUNT] > 0.0:
-        close_bucket(table, store, prior, scalars, now_s)
-        merged_bucket = choose_merged_bucket(store, table[layout.MAX_WINDOW_S].max(), now_s)
-    else:
-        table[layout.EXPOSURE + layout.BUCKET_COUNT - 1] = table[layout.REDEEMED + layout.BUCKET_COUNT - 1] = 0.0
-    elapsed_s = max(now_s - store[layout.REFRESH_TIME_S], 0.0)
-    record_refresh(store, now_s)
-    new_age_s = min(0.5 * count_checkouts_until_refresh(store) / get_checkouts_per_s(store), 0.25 * HOUR_S)
-    fit_delays(table, store, scratch, now_s, new_age_s, elapsed_s, constants)
-    weigh_open_buckets(table, store, prior, scalars, scratch, now_s, constants)
-    fit_levels(prior, scratch, constants)
-    discount_transitions(table, prior, scratch, merged_bucket, constants)
-    mean_level = np.minimum(compute_mean_level(scratch), 1.0)
-    view_age_s = max(now_s - scalars[layout.PRIOR_TIME_S], 0.0)
-
-    set_rise_rate(table, values, constants)
-    remaining_s = np.minimum(np.maximum(end_s - table[layout.MEAN_DELAY_S] - now_s, 0.0), constants.max_horizon_s)
-    rise_hazard_per_s = scalars[layout.PRIOR_RISE_HAZARD_PER_S] + table[layout.RETURN_HAZARD_PER_DAY] / DAY_S
-    # A test of a rise that can happen at any time gains only the time until the next test, and not the whole horizon.
-    test_rate = np.sqrt(rise_hazard_per_s * get_checkouts_per_s(store) * table[layout.RISE_RATE])
-    rise_hazard_per_s = rise_hazard_per_s / (1.0 + test_rate * remaining_s)
-    outage_odds = constants.outage_rise_s / (remaining_s + DAY_S)
-    redeemed, exposure = filter_buckets(
-        table,
-        store,
-        prior,
-        scalars,
-        scratch,
-        rise_hazard_per_s,
-        outage_odds,
-        merged_bucket,
-        now_s,
-        constants,
-    )
-
-    drift_per_s = scalars[layout.PRIOR_DRIFT_PER_S] + store[layout.EXCESS_DRIFT_PER_S]
-    pending_variance = prior[layout.PRIOR_PENDING_VARIANCE] * np.exp(-view_age_s / constants.pending_lifetime_s)
-    variance = prior[layout.PRIOR_VARIANCE] - pending_variance + drift_per_s * view_age_s
-    loadings = prior[layout.PRIOR_LOADINGS : layout.PRIOR_LOADINGS + int(scalars[layout.PRIOR_LOADING_COUNT])]
-    odds = prior[layout.PRIOR_OUTLIER_PROBABILITY] + prior[layout.PRIOR_ZERO_PROBABILITY] + constants.misfit_odds
-    rate, precision, lost_rate, predicted = fit_rates(
-        redeemed, exposure, prior[layout.PRIOR_RATE], variance, odds, loadings, scratch, constants
-    )
-    table[layout.RATE] = rate
-
-    # What is learned is of use until the offer ends, or until drift has added about as much variance again.
-    decay = remaining_s * drift_per_s * precision / constants.drift_horizon_scale
-    horizon = get_checkouts_per_s(store) * remaining_s
-    table[layout.HORIZON] = horizon / (1.0 + decay)
-    set_rise_rate(table, values, constants)
-    tail = compute_tail_probability(np.log(np.maximum(table[layout.RISE_RATE] / predicted, 1.0)), variance)
-    table[layout.TAIL_ODDS] = scalars[layout.PRIOR_TAIL_SHARE] * tail
-    arrival_per_day = tail * compute_arrival_hazard(rate / predicted, variance, constants)
-    total_redeemed = set_return_hazard(table, prior, scalars, values, lost_rate, arrival_per_day, elapsed_s, constants)
-    test_count = horizon * table[layout.RISE_RATE]
-    table[layout.RISE_ODDS] = table[layout.RISE_ODDS] * test_count * constants.test_scale
-    table[layout.FALL_ODDS] = table[layout.FALL_ODDS] / (1.0 + test_count * constants.test_scale) + compute_zero_odds(
-        total_redeemed, exposure / mean_level, store, prior, constants
-    )
-
-    cycle_factor = compute_cycle_factor(prior, scalars, now_s)
-    rate = np.minimum(rate * cycle_factor, layout.MAX_RATE)
-    table[layout.RISE_RATE] = table[layout.RISE_RATE] * cycle_factor
-    table[layout.SUCCESSES] = np.maximum(1.0 - rate, constants.min_dispersion) * precision
-    table[layout.TRIALS] = table[layout.SUCCESSES] / rate
+    evidence: Table,
+    schedule: FloatArray,
+    priors: StorePriors,
+    slots: IntArray,
+    offers: Offers,
+    now_s: FloatArray,
+    parameters: StoreParameters,
+) -> Refresh:
+    """Bring `evidence` and `schedule` to `now_s`. Each store has the prior in its entry of `slots`."""
+    refresher = _Refresher(evidence, schedule, priors, slots, offers, now_s, parameters)
+    redeemed, expected = refresher.weigh_cohorts()
+    history = filter_cohorts(redeemed, expected, refresher.describe_dynamics(redeemed, expected), parameters)
+    index_table, rates = refresher.create_index_table(refresher.infer_rates(redeemed, expected, history))
+    return Refresh(index_table, rates, refresher.merge_cohorts(history), refresher.report_retention)
 
 
-def set_return_hazard(
-    table: FloatArray,
-    prior: FloatArray,
-    scalars: FloatArray,
-    values: FloatArray,
-    lost_rate: FloatArray,
-    arrival_per_day: FloatArray,
-    elapsed_s: float,
-    constants: StoreConstants,
-) -> FloatArray:
-    """A leading offer that has fallen, as when it is out of stock, is likely to return. Return all redemptions.
+class _Refresher:
+    """The steps of one refresh, in their order, and what they share."""
 
-    It has fallen if it is `lost_rate` below its prediction, or far below a rate that one of its buckets has proven.
-    An offer with hardly any redemptions also has the hazard `arrival_per_day`.
-    """
-    rate, peak_rate = table[layout.RATE], table[layout.PEAK_RATE] * np.exp(-elapsed_s / constants.peak_memory_s)
-    total_redeemed: FloatArray = 0.0 * rate
-    for bucket in range(layout.BUCKET_COUNT - 1):
-        redeemed = table[layout.REDEEMED + bucket]
-        peak_rate = np.maximum(
-            peak_rate, (redeemed - 1.5 * np.sqrt(redeemed)) / (table[layout.EXPOSURE + bucket] + 1.0)
+    def __init__(
+        self,
+        evidence: Table,
+        schedule: FloatArray,
+        priors: StorePriors,
+        slots: IntArray,
+        offers: Offers,
+        now_s: FloatArray,
+        parameters: StoreParameters,
+    ) -> None:
+        self._evidence, self._schedule, self._priors, self._slots = evidence, schedule, priors, slots
+        self._offers, self._now_s, self._parameters = offers, now_s, parameters
+        self._elapsed_s = cohorts.end_cohort(schedule, now_s)
+        self._checkouts_per_s = cohorts.get_checkouts_per_s(schedule)
+        self._times_s = np.vstack([schedule[get_cohort_rows(layout.TIME_S)], now_s])
+        self._interval_s = to_column(np.maximum(np.diff(self._times_s, axis=0, prepend=self._times_s[:1]), 0.0))
+        self._path, self._prior_rate = priors.get_path_factors(slots, self._times_s), priors.rate[slots]
+        self._path[-1] = 1.0
+        evidence[layout.EXPOSURE + LAST] *= priors.compute_cycle_factors(slots, self._times_s[LAST])
+        self._mean_delay_s = censoring.compute_mean_delay_s(evidence[layout.REPORT_COUNT :])
+        self._memory_s = parameters.delay_memory_s + parameters.delay_memory_factor * self._mean_delay_s
+        self.report_retention = compute_odds(to_column(-self._elapsed_s / self._memory_s))
+        evidence[layout.REPORT_COUNT :] = (evidence[layout.REPORT_COUNT :] + TINY) * self.report_retention
+        open_s = np.maximum(offers.window_s.max(), _OPEN_MEAN_DELAY_COUNT * self._mean_delay_s)
+        self._is_open = (now_s - self._times_s < open_s)[..., None]
+
+    def weigh_cohorts(self) -> tuple[Table, Table]:
+        """Return each cohort's redemptions and those that the view expects by now, scaled to Poisson variance."""
+        evidence, priors, slots, parameters = self._evidence, self._priors, self._slots, self._parameters
+        redeemed = evidence[get_cohort_rows(layout.REDEEMED)]
+        self._exposure = np.maximum(evidence[get_cohort_rows(layout.EXPOSURE)], _MIN_EXPOSURE_PER_REDEMPTION * redeemed)
+        expected = self._exposure * self._path[:-1] * self._prior_rate
+        self._ages = cohorts.compute_ages(self._schedule, self._now_s)
+        prior = censoring.DelayPrior(priors.delay_density[slots], priors.delay_size[slots], self._offers.classes)
+        self._delays = censoring.fit_delays(evidence, expected, self._ages, prior, self._memory_s, parameters)
+        expected *= self._delays.shares
+        pooled = pool_cohorts(redeemed, expected)
+        batch_size = censoring.record_arrivals(self._schedule, self._elapsed_s, self.report_retention[:, 0])
+        weights = censoring.compute_weights(redeemed, expected * pooled, batch_size, self._delays, parameters)
+        self._counted_shares = self._delays.shares * weights
+        rate = (redeemed.sum(axis=0) + self._prior_rate) / (expected.sum(axis=0) / self._prior_rate + 1.0)
+        weights /= np.maximum(1.0 - rate, MIN_DISPERSION)
+        return redeemed * weights, expected * weights
+
+    def describe_dynamics(self, redeemed: Table, expected: Table) -> Dynamics:
+        priors, slots, parameters, interval_s = self._priors, self._slots, self._parameters, self._interval_s
+        # An error of the reported shares is no drift. It is common to the offers, so it is the level's.
+        drift_per_s, shares = priors.drift_per_s[slots], self._delays.shares
+        self._mean_share = mean_share = sum_offers(self._exposure * shares) / (sum_offers(self._exposure) + TINY)
+        shares = np.maximum(1.0 - (1.0 - shares) / _MAX_DRIFT_OPEN_SHARE, 0.0)
+        excess_per_s = estimate_excess_drift(redeemed * shares, expected * shares, interval_s, drift_per_s, parameters)
+        self._drift_per_s = drift_per_s + excess_per_s
+        view_age_s = np.maximum(self._now_s[:, None] - priors.time_s[slots], 0.0).astype(np.float32)
+        pending_variance = priors.pending_variance[slots] * compute_odds(view_age_s * (-1 / PENDING_LIFETIME_S))
+        variance = np.maximum(priors.variance[slots] - pending_variance, _MIN_VARIANCE) + self._drift_per_s * view_age_s
+        loadings = priors.loadings[slots, : priors.factor_count[slots].max()]
+        self._view = ViewPrior(self._prior_rate, variance, loadings, priors.outlier_probability[slots])
+
+        # Where the path moves, some stores move further and others not at all.
+        log_path = np.log(self._path)
+        step = np.diff(log_path, axis=0, prepend=log_path[:1])
+        level_step = step.mean(axis=2, keepdims=True)
+        level_drift_per_s = (
+            priors.level_drift_per_s[slots] + parameters.level_drift_per_day / DAY_S + 0.5 * excess_per_s
         )
-        total_redeemed += redeemed
-    table[layout.PEAK_RATE], path_peak = np.minimum(peak_rate, 1.0), 0.0 * rate
-    for epoch in range(
-        int(scalars[layout.PRIOR_EPOCH_COUNT])
-    ):  # The chain will see the end of a fall that it has seen.
-        path_peak = np.maximum(path_peak, prior[layout.PRIOR_PATH + epoch])
-    peak_rate = table[layout.PEAK_RATE] / path_peak
-    # As far as the present leader is below its own peak, the store's level has fallen, and not one offer.
-    is_leader = rate * values >= (rate * values).max()
-    peak_rate = peak_rate / max((is_leader * peak_rate / rate).max(), 1.0)
-    lost_rate = np.maximum(lost_rate, np.minimum(3.0 * peak_rate - 4.0 * rate, peak_rate))
-    standing = np.minimum(lost_rate * values / (rate * values).max(), 1.0)
-    # An offer that was ever redeemed here is not one of the zeros.
-    zero_weight = np.exp(-np.minimum(total_redeemed, 60.0))
-    zero_odds = prior[layout.PRIOR_ZERO_PROBABILITY] / constants.misfit_odds * zero_weight
-    hazard_per_day = constants.return_hazard_per_day * standing**2 + arrival_per_day * zero_weight
-    table[layout.RETURN_HAZARD_PER_DAY] = hazard_per_day / (1.0 + zero_odds)
-    return total_redeemed
+        level_variance = level_drift_per_s * interval_s + parameters.path_step_share * level_step**2
+        level_variance[:-1] += parameters.open_level_variance * (1.0 - mean_share) * (mean_share > 0.0)
+        level_variance[0] = loadings[:, 0, :1] ** 2
+        return Dynamics(
+            interval_s,
+            self._drift_per_s * interval_s + parameters.path_step_share * (step - level_step) ** 2,
+            level_variance,
+            self._is_open,
+            np.maximum(variance, parameters.filter_variance),
+            priors.zero_probability[slots],
+        )
 
+    def infer_rates(self, redeemed: Table, expected: Table, history: History) -> point_masses.Posterior:
+        values = self._offers.values
+        usual = fit_usual_rates(history, self._view, values, self._parameters)
+        # A cohort's level is the present one as far as its reports have arrived.
+        levels = history.levels / history.held_shares
+        level = levels[0]
+        for cohort_level, gain in zip(
+            levels[1:], np.maximum(self._mean_share[1:], 0.01) ** _PRESENT_LEVEL_EXPONENT, strict=True
+        ):
+            level = level + gain * (cohort_level - level)
+        unit = self._prior_rate * level
+        rate = np.where(history.episode_odds > 1.0, history.episode_rate, usual.rate) * unit
+        rate = clip_values(rate, layout.MIN_RATE, layout.MAX_RATE)
+        best_rate = (rate * values).max(axis=1, keepdims=True) / values
+        rise_rate = np.maximum(np.minimum(self._parameters.rise_ratio * best_rate, 1.0), rate)
+        return point_masses.Posterior(
+            redeemed, expected, history, usual, unit, rate / unit, best_rate / unit, rise_rate / unit
+        )
 
-def compute_arrival_hazard(rate_ratio: FloatArray, variance: FloatArray, constants: StoreConstants) -> FloatArray:
-    """Return the daily hazard that an offer without redemptions was unavailable so far, and becomes available.
+    def create_index_table(self, posterior: point_masses.Posterior) -> tuple[Table, Table]:
+        parameters, history, delays = self._parameters, posterior.history, self._delays
+        rate, rise_rate = posterior.ratio * posterior.unit, posterior.rise_ratio * posterior.unit
+        is_episode, cycle_factor = (
+            history.episode_odds > 1.0,
+            self._priors.compute_cycle_factors(self._slots, self._now_s),
+        )
+        size = np.where(is_episode, history.episode_size, posterior.usual.size)
+        remaining_s = np.clip(self._offers.end_s - self._now_s[:, None], 0.0, 2 * MAX_HORIZON_S).astype(np.float32)
+        remaining_s = clip_values(remaining_s - delays.mean_s, 0.0, MAX_HORIZON_S)
+        horizon = to_column(self._checkouts_per_s) * remaining_s
+        pending = (self._exposure * (1.0 - self._counted_shares * history.held_shares)).sum(axis=0)
 
-    `rate_ratio` is the posterior mean over that of a Gamma prior with the relative `variance`.
-    """
-    no_redemption_probability = np.exp(np.maximum(np.log(np.minimum(rate_ratio, 1.0)) / (variance + 1e-9), -30.0))
-    probability = constants.unavailable_odds / (constants.unavailable_odds + no_redemption_probability)
-    hazard_per_day: FloatArray = constants.arrival_hazard_per_day * probability
-    return hazard_per_day
+        table = np.zeros((layout.INDEX_ROW_COUNT, *rate.shape), np.float32)
+        table[layout.SUCCESSES] = successes = np.maximum(1.0 - rate, MIN_DISPERSION) * size
+        table[layout.TRIALS] = successes / np.minimum(rate * cycle_factor, layout.MAX_RATE)
+        table[layout.PENDING] = pending
+        # What is learned is of use until the offer ends, or until drift has added about as much variance again.
+        decay = remaining_s * self._drift_per_s * size / parameters.drift_horizon_scale
+        table[layout.HORIZON] = horizon / (1.0 + decay)
+        table[layout.MATURITY] = delays.new_share * history.held_shares[LAST]
+        rise_odds = self._compute_rise_odds(posterior, pending, remaining_s)
+        table[layout.RISE_ODDS] = rise_odds * parameters.test_scale * horizon * rise_rate
+        table[layout.RISE_RATE] = rise_rate * cycle_factor
+        table[layout.RISE_LOG_RATIO] = np.log(rise_rate / rate)
+        fall_odds = np.where(is_episode, 0.0, history.episode_odds) + parameters.episode_hazard_per_day * HOUR_S / DAY_S
+        checkout_count = to_column(self._schedule[get_cohort_rows(layout.COHORT_CHECKOUT_COUNT)].sum(axis=0))
+        zero_odds = point_masses.compute_zero_odds(posterior, self._prior_rate, checkout_count)
+        table[layout.FALL_ODDS] = fall_odds / (1.0 + parameters.test_scale * horizon * rate) + zero_odds
+        return table, rate
 
+    def _compute_rise_odds(self, posterior: point_masses.Posterior, pending: Table, remaining_s: Table) -> Table:
+        """An offer may be the best from the start, since a cohort, after an episode, or after the leader's fall."""
+        priors, slots, parameters, history = self._priors, self._slots, self._parameters, posterior.history
+        redemptions_per_s = to_column(self._checkouts_per_s) * posterior.rise_ratio * posterior.unit
 
-def compute_zero_odds(
-    redeemed: FloatArray, exposure: FloatArray, store: FloatArray, prior: FloatArray, constants: StoreConstants
-) -> FloatArray:
-    """Return the odds of the rate 0 against the lowest plausible rate, for an offer that was never redeemed.
+        def count_tests(hazard_per_s: Table) -> Table:
+            """A test of what can happen at any time gains only the time until the next test."""
+            test_counts: Table = 1.0 + np.sqrt(hazard_per_s * redemptions_per_s) * remaining_s
+            return test_counts
 
-    A Gamma posterior's mean falls only as 1 / `exposure`, so without them a high enough value takes every checkout.
-    """
-    excess = (
-        exposure - constants.unredeemed_share * store[layout.BUCKET_CHECKOUT_COUNT : layout.STORE_ENTRY_COUNT - 1].sum()
-    )
-    exponent = np.minimum(prior[layout.PRIOR_RATE], constants.min_plausible_rate) * excess
-    odds: FloatArray = OUTLIER_PROBABILITY * np.exp(np.minimum(exponent, 60.0)) * (redeemed <= 0.0)
-    return odds
+        hazard_per_s, is_stale = priors.rise_hazard_per_s[slots], self._times_s[..., None] >= priors.stale_s[slots]
+        prior_odds = hazard_per_s * self._interval_s / count_tests(hazard_per_s)
+        prior_odds[1:] += (is_stale[1:] & ~is_stale[:-1]) * (parameters.outage_rise_s / (remaining_s + DAY_S))
+        prior_odds[0] = point_masses.compute_outlier_odds(
+            posterior, self._view, priors.tail_share[slots], np.isfinite(priors.stale_s[slots]), parameters
+        )
+        odds = point_masses.compute_rise_odds(posterior, prior_odds)
+        best_probability = point_masses.compute_best_probability(posterior) * (history.episode_odds > 1.0)
+        test_counts = count_tests(history.return_hazard_per_s * best_probability)
+        odds += parameters.return_scale * best_probability / (np.maximum(history.episode_odds, 1.0) * test_counts)
+        # Pending decisions count against a rise, so that a test waits for its outcomes.
+        odds *= compute_odds(pending * (posterior.ratio - posterior.rise_ratio) * posterior.unit)
+        awaited = (self._exposure * (1.0 - self._counted_shares)).sum(axis=0)
+        return odds + point_masses.compute_runner_up_odds(posterior, awaited, parameters)
 
-
-def set_rise_rate(table: FloatArray, values: FloatArray, constants: StoreConstants) -> None:
-    """Set the rate at which each offer would be clearly better than the store's best."""
-    rate = table[layout.RATE]
-    rise_rate = np.maximum(np.minimum(constants.rise_ratio * (rate * values).max() / values, 1.0), rate)
-    table[layout.RISE_RATE], table[layout.RISE_LOG_RATIO] = rise_rate, np.log(rise_rate / rate)
-
-
-def fit_rates(
-    redeemed: FloatArray,
-    exposure: FloatArray,
-    prior_rate: FloatArray,
-    variance: FloatArray,
-    outlier_odds: FloatArray,
-    loadings: FloatArray,
-    scratch: FloatArray,
-    constants: StoreConstants,
-) -> tuple[FloatArray, FloatArray, FloatArray, FloatArray]:
-    """Return each rate's posterior mean, the precision of its logarithm, and its shortfall as an outlier.
-
-    The method is expectation propagation. Given what the other offers say about the store's factors, an offer's rate
-    has a Gamma prior, which its own evidence widens if it is an outlier. The first of two passes fits only the level.
-    """
-    inverse_dispersion = 1.0 / np.maximum(1.0 - (redeemed + prior_rate) / (exposure + 1.0), constants.min_dispersion)
-    redeemed, exposure = redeemed * inverse_dispersion, exposure * inverse_dispersion
-    factor_variance = 0.0 * variance
-    for factor in range(1, len(loadings)):
-        factor_variance += loadings[factor] ** 2
-    mean_log_ratio = -0.5 * (variance + factor_variance + loadings[0] ** 2)
-    own_variance = variance + factor_variance
-    weight = 1.0 / (1.0 + exposure * prior_rate * own_variance)
-    level = ((weight * redeemed).sum() + 1.0) / ((weight * exposure * prior_rate).sum() + 1.0)
-    predicted, predicted_variance = level * prior_rate, own_variance
-    tail_variance = 0.0 * variance
-    for factor_count in (1, len(loadings)):
-        size = 1.0 / (predicted_variance + tail_variance)
-        rate = (size + redeemed) / (size / predicted + exposure)
-        information = exposure * rate
-        residual = information * (np.log(rate / prior_rate) - 0.5 / (size + redeemed) - mean_log_ratio - 1.0) + redeemed
-        weight = 1.0 / (1.0 + information * (own_variance + tail_variance))
-        precision, score = information * weight, residual * weight
-        shift, shift_variance = infer_factors(loadings[:factor_count], precision, score, scratch)
-        inflation = 1.0 / np.maximum(1.0 - precision * shift_variance, 1e-3)  # Removes the offer's own evidence.
-        predicted_variance = own_variance + shift_variance * inflation
-        log_ratio = mean_log_ratio + (shift - shift_variance * score) * inflation + 0.5 * predicted_variance
-        predicted = np.minimum(prior_rate * np.exp(np.minimum(np.maximum(log_ratio, -8.0), 8.0)), layout.MAX_RATE)
-        expected = exposure * predicted
-        information = 0.5 * (expected + redeemed)
-        damping = 1.0 / (1.0 + information * predicted_variance)
-        deviance = np.maximum(compute_deviance(redeemed, expected) * damping, 0.0)
-        tail_variance = compute_tail_variance(deviance, information * damping, outlier_odds, constants.jump_variance)
-        own_variance = variance
-    size = 1.0 / (predicted_variance + tail_variance)
-    rate = np.maximum((size + redeemed) / (size / predicted + exposure), layout.MIN_RATE)
-    precision = size + exposure * rate
-    return (
-        np.minimum(rate, layout.MAX_RATE),
-        precision,
-        np.maximum(predicted - rate, 0.0) * tail_variance * size,
-        predicted,
-    )
-
-
-def infer_factors(
-    loadings: FloatArray, precision: FloatArray, score: FloatArray, whitened: FloatArray
-) -> tuple[FloatArray, FloatArray]:
-    """Condition standard normal factors on observing `factors @ loadings[:, k]` as `score[k] / precision[k]`.
-
-    Return that sum's posterior mean and variance per offer. The scratch space `whitened` gets `loadings` times the
-    inverse Cholesky factor of the factors' posterior precision.
-    """
-    mean, variance = 0.0 * score, 0.0 * score
-    for factor in range(len(loadings)):
-        row = 1.0 * loadings[factor]
-        weighted = precision * row
-        pivot = 1.0 + (weighted * row).sum()
-        for earlier in range(factor):
-            overlap = (weighted * whitened[earlier]).sum()
-            row -= overlap * whitened[earlier]
-            pivot -= overlap * overlap
-        whitened[factor] = row = row / np.sqrt(max(pivot, 1.0))
-        mean += row * (row * score).sum()
-        variance += row * row
-    return mean, variance
+    def merge_cohorts(self, history: History) -> cohorts.Merge:
+        """A merged cohort has one level and one rate for each offer, so a change between two keeps them apart."""
+        served_shares = self._exposure / (sum_offers(self._exposure) + TINY)
+        changes = np.abs(np.diff(history.episode_probabilities, axis=0)) * (served_shares[1:] + served_shares[:-1])
+        changes = np.minimum(np.abs(np.log(history.jumps[1:])) + sum_offers(changes), 1.0)[..., 0]
+        min_age_s, penalties = (
+            0.5 * self._mean_delay_s + self._ages.new_s,
+            1.0 + self._parameters.change_penalty * changes,
+        )
+        merge, times_s = cohorts.merge_times(self._schedule, self._now_s, min_age_s, penalties)
+        # A jump into an open cohort may be undone by late reports, so it must leave no trace.
+        newer = merge.cohorts + 1, np.arange(len(self._slots))
+        jump = np.where(self._is_open[newer], 1.0, history.jumps[newer])
+        # The pair gets the level of its larger member. A level between the two would be one more jump to explain.
+        counts = sum_offers(self._evidence[layout.REDEEMED + merge.cohorts + np.arange(2)[:, None], newer[1]])
+        factors = np.array([np.ones_like(jump), jump]) / np.where(counts[1] > counts[0], jump, 1.0)
+        path = self._priors.get_path_factors(self._slots, times_s)
+        cohorts.merge_evidence(self._evidence, merge._replace(factors=factors * path[:2] / path[2]))
+        return merge._replace(factors=factors)

@@ -9,10 +9,10 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.store import parameters
 from fedbandit.learning.store.index import compute_index
-from fedbandit.learning.store.state import INDEX_ROW_COUNT, NEW_COUNT, NEW_REDEEMED
+from fedbandit.learning.store.state import NEW_COUNT, NEW_REDEEMED
 
 INACTIVE = -math.inf
 
@@ -23,10 +23,10 @@ class Ranking:
     def __init__(self, offer_ids: list[str], table: FloatArray, values: FloatArray) -> None:
         self._offer_ids, self._values = offer_ids, values.tolist()
         self.columns = {offer_id: column for column, offer_id in enumerate(offer_ids)}
-        self._counters: list[list[float]] = table[:INDEX_ROW_COUNT].T.tolist()
-        self._constants = constants.STORE
+        self._counters: list[list[float]] = table.T.tolist()
+        self._parameters = parameters.STORE
         is_active, indexes = values > 0, np.full(len(values), INACTIVE)
-        indexes[is_active] = values[is_active] * compute_index(*table[:INDEX_ROW_COUNT, is_active], self._constants)  # type: ignore[call-arg]
+        indexes[is_active] = values[is_active] * compute_index(*table[:, is_active], self._parameters)  # type: ignore[call-arg]
         self._indexes: list[float] = indexes.tolist()
         self.leader_id: str | None = None
         self._leader = -1
@@ -76,13 +76,12 @@ class Ranking:
         columns = sorted(range(len(self._indexes)), key=self._indexes.__getitem__, reverse=True)
         return [self._offer_ids[column] for column in columns if self._indexes[column] != INACTIVE]
 
-    def copy_counts(self, table: FloatArray) -> None:
-        """Write the rows that the decision path changes into `table`."""
-        for row in (NEW_COUNT, NEW_REDEEMED):
-            table[row] = [counters[row] for counters in self._counters]
+    def list_counts(self) -> list[list[float]]:
+        """Return each offer's decisions, and then each offer's redemptions."""
+        return [[counters[row] for counters in self._counters] for row in (NEW_COUNT, NEW_REDEEMED)]
 
     def _update_index(self, column: int) -> float:
-        index: float = self._values[column] * compute_index(*self._counters[column], self._constants)  # type: ignore[call-arg, arg-type]
+        index: float = self._values[column] * compute_index(*self._counters[column], self._parameters)  # type: ignore[call-arg, arg-type]
         self._indexes[column] = index
         return index
 

@@ -38,10 +38,7 @@ def compute_reported_share(age_s: Number, log_median: Number, shape: Number) -> 
 def compute_mean_share(
     age_s: float | FloatArray, window_s: FloatArray, median_share: FloatArray, shape: FloatArray
 ) -> FloatArray:
-    """Return the mean of F(`age_s`). `median_share` is the median before the truncation, over `window_s`.
-
-    It uses only the numpy subset that `simulation.simd` compiles.
-    """
+    """Return the mean of F(`age_s`). `median_share` is the median before the truncation, over `window_s`."""
     relative_age = np.minimum(np.maximum(age_s, MIN_DELAY_S) / window_s, 1.0)
     odds = np.exp(shape * np.log(median_share))
     share: FloatArray = (1.0 + odds) / (1.0 + odds * np.exp(-shape * np.log(relative_age)))

@@ -15,7 +15,6 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray
 
 MAX_TIME_BIN_COUNT = 26
-MAX_EPOCH_COUNT = MAX_TIME_BIN_COUNT
 MAX_FACTOR_COUNT = 8
 MAX_CYCLE_COUNT = 4
 HOURS_PER_WEEK = 168
@@ -67,10 +66,6 @@ class Prior:
     rise_hazard_per_day: float
     tail_share: float
     is_from_view: bool = True
-
-    @property
-    def epoch_start_s(self) -> FloatArray:
-        return self.bin_start_s
 
     @property
     def mean_rate(self) -> FloatArray:

@@ -9,16 +9,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.store_learner.history import History
-from experiments.store_learner.likelihood import (
+from fedbandit.learning.store.history import History
+from fedbandit.learning.store.likelihood import (
     clip_values,
     compute_log_marginal,
     compute_odds,
     compute_softmax,
     sum_offers,
 )
-from experiments.store_learner.parameters import StoreParameters
-from experiments.store_learner.state import Table
+from fedbandit.learning.store.parameters import StoreParameters
+from fedbandit.learning.store.state import Table
 
 _MAX_LOG_RATIO = 8.0
 _MAX_ALONE_SHARE = 0.99

@@ -9,8 +9,8 @@
 
 import numpy as np
 
-from experiments.store_learner import state as layout
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.store import state as layout
 from fedbandit.learning.view import delay
 
 _BUCKET_COUNT = 9
@@ -29,6 +29,13 @@ def migrate_state(
     if format_version == 4:
         table = np.vstack([table, histograms.reshape(delay.BIN_COUNT, offer_count)])
     return _migrate_buckets(table, store.reshape(5 + 3 * _BUCKET_COUNT))
+
+
+def date_decisions(schedule: FloatArray, clock_offset_s: float, downtime_end_s: float, downtime_s: float) -> None:
+    """Move the migrated cohorts' starts to the clock of decisions, which lacks `downtime_s` up to `downtime_end_s`."""
+    starts_s = schedule[layout.get_cohort_rows(layout.DECISION_START_S)]
+    starts_s -= clock_offset_s
+    starts_s += downtime_s * (starts_s < downtime_end_s - downtime_s / 2)
 
 
 def _migrate_totals(table: FloatArray, store: FloatArray) -> tuple[FloatArray, FloatArray]:

@@ -5,10 +5,10 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from experiments.store_learner import migrations
-from experiments.store_learner import state as layout
-from experiments.store_learner.state import Table
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.store import migrations
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.state import Table
 from fedbandit.protocol.errors import ProtocolError
 
 FORMAT_VERSION = 6
@@ -29,6 +29,8 @@ class _WireState(msgspec.Struct, array_like=True):
     delay_histograms: bytes = b""
     """Only format 4 has them."""
     clock_offset_s: float | None = None
+    downtime: tuple[float, float] = (0.0, 0.0)
+    """Only format 5 uses it."""
 
 
 def encode_state(state: SavedState) -> bytes:
@@ -51,7 +53,7 @@ def decode_state(data: bytes) -> SavedState:
             evidence, schedule = migrations.migrate_state(
                 wire.format_version, offer_count, evidence, schedule, histograms
             )
-            schedule[layout.DECISION_START_S : layout.START_S] -= wire.clock_offset_s or 0.0
+            migrations.date_decisions(schedule, wire.clock_offset_s or 0.0, *wire.downtime)
         table = evidence.reshape(layout.EVIDENCE_ROW_COUNT, 1, offer_count).astype(np.float32)
         return SavedState(wire.offer_ids, table, schedule.reshape(layout.SCHEDULE_ROW_COUNT, 1), wire.clock_offset_s)
     except (msgspec.DecodeError, ValueError) as error:

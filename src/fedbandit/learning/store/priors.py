@@ -4,9 +4,9 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from experiments.store_learner.state import DELAY_END_S, MAX_RATE, MIN_RATE, Table
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.store.state import DELAY_END_S, MAX_RATE, MIN_RATE, Table
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT, MAX_FACTOR_COUNT, MAX_TIME_BIN_COUNT, Prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from experiments.store_learner.state import Table
+from fedbandit.learning.store.state import Table
 
 TINY = 1e-9
 MAX_LOG_ODDS = 30.0

@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.store_learner import state as layout
-from experiments.store_learner.likelihood import TINY
-from experiments.store_learner.state import COHORT_COUNT, LAST, Table, get_cohort_rows
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.likelihood import TINY
+from fedbandit.learning.store.state import COHORT_COUNT, LAST, Table, get_cohort_rows
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 # The schedule trades CPU time for freshness.

@@ -9,7 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.store_learner.likelihood import (
+from fedbandit.learning.arrays import BoolArray
+from fedbandit.learning.store.likelihood import (
     MAX_LOG_ODDS,
     TINY,
     clip_values,
@@ -18,9 +19,8 @@ from experiments.store_learner.likelihood import (
     pool_cohorts,
     sum_offers,
 )
-from experiments.store_learner.parameters import StoreParameters
-from experiments.store_learner.state import COHORT_COUNT, Table
-from fedbandit.learning.arrays import BoolArray
+from fedbandit.learning.store.parameters import StoreParameters
+from fedbandit.learning.store.state import COHORT_COUNT, Table
 from fedbandit.protocol.clock import DAY_S
 
 _MIN_LEVEL, _MAX_LEVEL = 1e-4, 1e3

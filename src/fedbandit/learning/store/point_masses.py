@@ -7,13 +7,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.store_learner.history import History
-from experiments.store_learner.likelihood import compute_odds, sum_offers
-from experiments.store_learner.parameters import StoreParameters
-from experiments.store_learner.state import LAST, Table, sum_suffixes
-from experiments.store_learner.trust import UsualRates, ViewPrior
 from fedbandit.learning.arrays import BoolArray
 from fedbandit.learning.constants import OUTLIER_PROBABILITY
+from fedbandit.learning.store.history import History
+from fedbandit.learning.store.likelihood import compute_odds, sum_offers
+from fedbandit.learning.store.parameters import StoreParameters
+from fedbandit.learning.store.state import LAST, Table, sum_suffixes
+from fedbandit.learning.store.trust import UsualRates, ViewPrior
 from fedbandit.learning.view.prior import compute_tail_probability
 
 _MAX_DOUBTED_RATIO = 0.75  # A smaller fall between two cohorts is drift.

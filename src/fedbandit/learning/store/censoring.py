@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from experiments.store_learner import state as layout
-from experiments.store_learner.cohorts import Ages
-from experiments.store_learner.likelihood import TINY, clip_values, sum_offers
-from experiments.store_learner.parameters import StoreParameters
-from experiments.store_learner.state import COHORT_COUNT, DELAY_END_S, Table
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.cohorts import Ages
+from fedbandit.learning.store.likelihood import TINY, clip_values, sum_offers
+from fedbandit.learning.store.parameters import StoreParameters
+from fedbandit.learning.store.state import COHORT_COUNT, DELAY_END_S, Table
 from fedbandit.learning.view import delay
 
 _BIN_WIDTH_S = np.diff(DELAY_END_S, prepend=0.0).astype(np.float32)
