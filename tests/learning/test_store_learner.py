@@ -22,7 +22,7 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import ProtocolError
 from tests.learning.samples import START_S, create_catalogue, draw_extreme_model
 
-LATE_FALL = pytest.mark.xfail(raises=AssertionError, reason="a fall within the outcome window is taken for late reports")
+LATE_FALL = pytest.mark.xfail(raises=AssertionError, reason="a fall within the window is taken for late reports")
 
 
 class LoneStore:
