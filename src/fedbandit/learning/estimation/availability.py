@@ -5,12 +5,14 @@ but they are much noisier than the sums. So a second chain finds where redemptio
 likely to change there. Neither depends on an earlier fit.
 """
 
+import itertools
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
+from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.learning.estimation.rows import Rows
 
 MIN_SHARE = 0.01
@@ -20,9 +22,9 @@ _SHARE_STEP = 0.05
 MIN_RESOLVED_SHARE = 2 * _SHARE_STEP
 """A lower share cannot be told from 0."""
 _FULL_WEIGHT_SHARE = 0.5
-_SHARES = np.arange(0, 1 + _SHARE_STEP / 2, _SHARE_STEP)[:, None]
+_SHARES = np.arange(0, 1 + _SHARE_STEP / 2, _SHARE_STEP, dtype=np.float32)
 _SHARE_PRIOR = 0.3 / len(_SHARES) + 0.2 * (_SHARES == 0) + 0.5 * (_SHARES.max() == _SHARES)
-_RATES = np.append(0, 2.0 ** np.arange(-9, 1))[:, None]
+_RATES = np.append(0, 2.0 ** np.arange(-9, 1)).astype(np.float32)
 _RATE_PRIOR = np.full(_RATES.shape, 1 / len(_RATES))
 _RATE_STEP_VARIANCE = 0.25
 """Of a bin's rate around the nearest of `_RATES`, over its square."""
@@ -30,6 +32,11 @@ _CHANGE_COUNT = 0.2
 """The expected changes of an offer's share among its rows."""
 _MAX_ROW_LOG_RATIO = 3.0
 """One store may lack the offer, be alone in having it, or be faulty, so a change needs several rows."""
+_MAX_BIN_LOG_RATIO = 80.0
+"""Within the range of 32-bit floats."""
+
+_Table = NDArray[np.float32]
+"""By bin and state."""
 
 
 class Availability(NamedTuple):
@@ -55,79 +62,108 @@ class Availability(NamedTuple):
 NO_AVAILABILITY = Availability(*np.zeros((3, 0)))
 
 
+class _Bins(NamedTuple):
+    """The bins of all offers, ordered by their position in the offer's sequence and then by the offer's length.
+
+    Each step of the forward-backward algorithm thus reads one slice, and the next step continues a prefix of it.
+    """
+
+    by_row: IndexArray
+    starts: IndexArray
+    """By position, and then the number of bins."""
+    offers: IndexArray
+    previous: IndexArray
+    """The offer's previous bin. The first one is its own."""
+
+    def sum_rows(self, values: FloatArray) -> FloatArray:
+        return np.asarray(np.bincount(self.by_row, values) + 1e-12)
+
+    def find_offer_maxima(self, values: FloatArray) -> FloatArray:
+        maxima = np.zeros(self.offers.max() + 1)
+        np.maximum.at(maxima, self.offers, values)
+        return maxima[self.offers]
+
+
+def _assign_bins(rows: Rows, offer_count: int) -> _Bins:
+    sizes, ranks = np.bincount(rows.offers, minlength=offer_count), np.empty(len(rows.offers), np.intp)
+    ranks[np.lexsort((rows.times_s, rows.offers))] = np.arange(len(ranks)) - np.repeat(sizes.cumsum() - sizes, sizes)
+    lengths = np.minimum(sizes, MAX_BIN_COUNT)
+    order = np.argsort(-lengths, kind="stable")
+    positions, columns = np.nonzero(np.arange(lengths.max())[:, None] < lengths[order])
+    starts = np.append(0, np.bincount(positions).cumsum())
+    by_row = starts[ranks * lengths[rows.offers] // sizes[rows.offers]] + order.argsort()[rows.offers]
+    return _Bins(by_row, starts, order[columns], starts[np.maximum(positions - 1, 0)] + columns)
+
+
 def fit_availability(rows: Rows, offer_count: int) -> Availability:
-    measured, offers, sizes = np.unique(rows.offers, return_inverse=True, return_counts=True)
-    ranks = np.empty(len(offers), np.intp)
-    ranks[np.lexsort((rows.times_s, offers))] = np.arange(len(offers)) - np.repeat(sizes.cumsum() - sizes, sizes)
-    bin_counts = np.minimum(sizes, MAX_BIN_COUNT)
-    bins = ranks * bin_counts[offers] // sizes[offers]
-    shape = int(bin_counts.max()), len(measured)
-    cells = bins * len(measured) + offers
-    change_probability = _compute_change_probability(rows, cells, shape)
-    posterior = _smooth_states(_compute_sum_likelihood(rows, cells, shape), _RATE_PRIOR, change_probability)
+    bins = _assign_bins(rows, offer_count)
+    change_probability = _compute_change_probability(rows, bins)
+    posterior = _smooth_states(_compute_sum_likelihood(rows, bins), bins, _RATE_PRIOR, change_probability)
     # Short runs cannot tell the lowest rates from 0, so each rate far below the offer's peak counts as 0.
-    is_zero = MIN_RESOLVED_SHARE * (_RATES * posterior).sum(axis=1).max(axis=0) >= _RATES
+    is_zero = MIN_RESOLVED_SHARE * bins.find_offer_maxima(posterior @ _RATES)[:, None] >= _RATES
     zero_probability = (is_zero * posterior).sum(axis=1)
-    change_probability[1:] = np.maximum(np.abs(np.diff(zero_probability, axis=0)), change_probability[1:])
-    posterior = _smooth_states(_compute_count_likelihood(rows, cells, shape), _SHARE_PRIOR, change_probability)
-    path = np.maximum((_SHARES * posterior).sum(axis=1), MIN_SHARE)
-    peak_shares = np.ones(offer_count)
-    peak_shares[measured] = path.max(axis=0, where=np.arange(len(path))[:, None] < bin_counts, initial=0.0)
-    ratios = np.where(peak_shares[measured] < MIN_RESOLVED_SHARE, 1.0, path / peak_shares[measured])
-    padded = np.pad(ratios, ((1, 1), (0, 0)), "edge")  # A change can lie anywhere in the bins next to it.
-    weights = np.minimum.reduce([padded[:-2], ratios, padded[2:]]) ** 3
+    change_probability = np.maximum(np.abs(zero_probability - zero_probability[bins.previous]), change_probability)
+    posterior = _smooth_states(_compute_count_likelihood(rows, bins), bins, _SHARE_PRIOR, change_probability)
+    path, peak_shares = np.maximum(posterior @ _SHARES, MIN_SHARE), np.ones(offer_count)
+    peak_shares[bins.offers] = peaks = bins.find_offer_maxima(path)
+    ratios = np.where(peaks < MIN_RESOLVED_SHARE, 1.0, path / peaks)
+    weights = np.minimum(ratios, ratios[bins.previous])  # A change can lie anywhere in the bins next to it.
+    np.minimum.at(weights, bins.previous, ratios)
     # The rows of an offer that may never have been eligible do not show a low rate.
-    sums, noise_variance = (np.bincount(offers, rows.trust * each) for each in (rows.sums, rows.sum_variance))
-    is_unredeemed = sums < constants.RESIDUAL_LIMIT * np.sqrt(noise_variance)
-    weights *= np.where(is_unredeemed, np.minimum(peak_shares[measured] / _FULL_WEIGHT_SHARE, 1.0) ** 2, 1.0)
-    return Availability(ratios[bins, offers], weights[bins, offers], peak_shares)
+    sums, noise_variance = (np.bincount(rows.offers, rows.trust * each) for each in (rows.sums, rows.sum_variance))
+    is_unredeemed = (sums < constants.RESIDUAL_LIMIT * np.sqrt(noise_variance))[bins.offers]
+    weights = weights**3 * np.where(is_unredeemed, np.minimum(peaks / _FULL_WEIGHT_SHARE, 1.0) ** 2, 1.0)
+    return Availability(ratios[bins.by_row], weights[bins.by_row], peak_shares)
 
 
-def _compute_change_probability(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
+def _compute_change_probability(rows: Rows, bins: _Bins) -> FloatArray:
     """Return it before each bin. Half of it follows the time between bins, so a change is likely between two panels."""
-    counts = sum_by_index(cells, np.ones(len(cells)), *shape)
-    times_s = sum_by_index(cells, rows.times_s - rows.times_s.min(), *shape) / np.maximum(counts, 1)
-    gaps_s = np.maximum(np.diff(times_s, axis=0, prepend=times_s[:1]), 0.0)
-    return np.asarray(_CHANGE_COUNT / 2 * (gaps_s / (gaps_s.sum(axis=0) + 1) + 1 / MAX_BIN_COUNT))
+    times_s = bins.sum_rows(rows.times_s - rows.times_s.min()) / np.bincount(bins.by_row)
+    gaps_s = np.maximum(times_s - times_s[bins.previous], 0.0)
+    spans_s = np.bincount(bins.offers, gaps_s)[bins.offers]
+    return np.asarray(_CHANGE_COUNT / 2 * (gaps_s / (spans_s + 1) + 1 / MAX_BIN_COUNT))
 
 
-def _compute_count_likelihood(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
-    """The axes are bin, share and offer."""
+def _compute_count_likelihood(rows: Rows, bins: _Bins) -> _Table:
     weight = rows.trust / (rows.count_variance / rows.decisions**2 + constants.STORE_VARIANCE)
     columns = rows.trust, weight, weight**2 / rows.trust, weight * rows.counts / rows.decisions
-    trust, precision, squared_weight, counts = (sum_by_index(cells, each, *shape)[:, None] + 1e-12 for each in columns)
-    variance = 1 / precision + _SHARES * (1 - _SHARES) * squared_weight / precision**2 + _SHARE_STEP**2
+    trust, precision, squared_weight, counts = (bins.sum_rows(each).astype(np.float32)[:, None] for each in columns)
+    variance = 1 / precision + _SHARE_STEP**2 + _SHARES * (1 - _SHARES) * (squared_weight / precision**2)
     return _bound_likelihood((counts / precision - _SHARES) ** 2 / variance + np.log(variance), trust)
 
 
-def _compute_sum_likelihood(rows: Rows, cells: IndexArray, shape: tuple[int, int]) -> FloatArray:
-    """The axes are bin, rate and offer."""
-    columns = np.ones(len(cells)), rows.decisions, rows.sums, rows.sum_variance
+def _compute_sum_likelihood(rows: Rows, bins: _Bins) -> _Table:
+    columns = np.ones(len(rows.trust)), rows.decisions, rows.sums, rows.sum_variance
     trust, decisions, sums, noise_variance = (
-        sum_by_index(cells, rows.trust * each, *shape)[:, None] + 1e-12 for each in columns
+        bins.sum_rows(rows.trust * each).astype(np.float32)[:, None] for each in columns
     )
     means = _RATES * decisions
     variance = noise_variance + means + _RATE_STEP_VARIANCE * means**2
     return _bound_likelihood((sums - means) ** 2 / variance + np.log(variance), trust)
 
 
-def _bound_likelihood(deviance: FloatArray, trust: FloatArray) -> FloatArray:
+def _bound_likelihood(deviance: _Table, trust: _Table) -> _Table:
     log_ratio = (deviance - deviance.min(axis=1, keepdims=True)) / 2
-    return np.asarray(np.exp(-np.minimum(log_ratio, _MAX_ROW_LOG_RATIO * trust)) + 1e-100)
+    return np.asarray(np.exp(-np.minimum(log_ratio, np.minimum(_MAX_ROW_LOG_RATIO * trust, _MAX_BIN_LOG_RATIO))))
 
 
-def _smooth_states(likelihood: FloatArray, prior: FloatArray, change_probability: FloatArray) -> FloatArray:
-    """Return the posterior by bin, state and offer, by the forward-backward algorithm.
+def _smooth_states(likelihood: _Table, bins: _Bins, prior: FloatArray, change_probability: FloatArray) -> FloatArray:
+    """Return the posterior by bin and state, by the forward-backward algorithm.
 
     `change_probability` is that of a new draw from `prior` before each bin.
     """
-    posterior, previous = np.empty_like(likelihood), prior
-    for index, each in enumerate(likelihood):
-        joint = (previous + change_probability[index] * (prior - previous)) * each
-        previous = posterior[index] = joint / joint.sum(axis=0)
-    later = np.ones_like(likelihood[0])
-    for index in reversed(range(len(likelihood))):
-        posterior[index] *= later
-        later *= likelihood[index]
-        later = (1 - change_probability[index]) * later / (prior * later).sum(axis=0) + change_probability[index]
-    return np.asarray(posterior / posterior.sum(axis=1, keepdims=True))
+    change, ones = np.minimum(change_probability, 1.0)[:, None], np.ones(len(prior))
+    posterior, kept = likelihood * prior, likelihood * (1 - change)
+    redrawn = posterior * change
+    slices = [slice(*each) for each in itertools.pairwise(bins.starts.tolist())]
+    posterior[slices[0]] /= (posterior[slices[0]] @ ones)[:, None]
+    for before, present in itertools.pairwise(slices):
+        joint = posterior[before][: present.stop - present.start] * kept[present] + redrawn[present]
+        np.divide(joint, (joint @ ones)[:, None], out=posterior[present])
+    later = np.ones_like(posterior)
+    for present, before in itertools.pairwise(reversed(slices)):
+        message = later[present] * likelihood[present]
+        message *= (1 - change[present]) / (message @ prior)[:, None]
+        np.add(message, change[present], out=later[before][: len(message)])
+    posterior *= later
+    return np.asarray(posterior / (posterior @ ones)[:, None])

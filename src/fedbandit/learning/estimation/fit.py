@@ -70,9 +70,10 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     if not len(rows.trust):
         return replace(fit, delays=create_delays(offers), delay_row_counts=(-1, -1))
     bin_start_s = choose_bin_starts_s(rows.times_s.min(), now_s)
-    availability = fit_availability(
-        eligibility.discount_ineligible_segments(rows, segment_count, offer_count), offer_count
-    )
+    availability = fit.availability
+    if fit.prepared is None or fit.prepared.rows is not rows:
+        discounted = eligibility.discount_ineligible_segments(rows, segment_count, offer_count)
+        availability = fit_availability(discounted, offer_count)
     paths, shares = move_to_time_bins(fit.paths, bin_start_s, now_s), fit.delays.get_row_shares(rows)
     fit = replace(fit, paths=paths, availability=availability, row_shares=shares)
     row_count, time_bins = int(rows.trust.sum()), fit.paths.find_time_bins(rows.times_s)
