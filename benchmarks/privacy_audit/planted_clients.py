@@ -119,7 +119,8 @@ class EarlyExitClient(UnpaddedClient):
 
     def _skip_refresh(self, evidence, *arguments):
         table, ones = np.full((INDEX_ROW_COUNT, *evidence.shape[1:]), 0.5), np.ones((2, 1, 1), np.float32)
-        return posterior.Refresh(table, table[0], cohorts.Merge(np.zeros(1, int), ones, 0 * ones), ones[0])
+        merge = cohorts.Merge(np.zeros(1, int), ones, 0 * ones)
+        return posterior.Refresh(table, table[0], merge, ones[0], table[0], np.zeros(1))
 
 
 class OutcomeLoopClient(UnpaddedClient):

@@ -37,12 +37,16 @@ class Refresh(NamedTuple):
         index_table: With the rows of `compute_index`.
         rates: The posterior means, without the cycles.
         merge, report_retention: What to do to the evidence of offers that were not refreshed.
+        reported_shares: The share of an offer's exposure whose redemptions have been reported.
+        elapsed_s: Since the previous refresh.
     """
 
     index_table: Table
     rates: Table
     merge: cohorts.Merge
     report_retention: Table
+    reported_shares: Table
+    elapsed_s: FloatArray
 
 
 def refresh_posterior(
@@ -59,7 +63,8 @@ def refresh_posterior(
     redeemed, expected = refresher.weigh_cohorts()
     history = filter_cohorts(redeemed, expected, refresher.describe_dynamics(redeemed, expected), parameters)
     index_table, rates = refresher.create_index_table(refresher.infer_rates(redeemed, expected, history))
-    return Refresh(index_table, rates, refresher.merge_cohorts(history), refresher.report_retention)
+    shares, merge = refresher.compute_reported_shares(history), refresher.merge_cohorts(history)
+    return Refresh(index_table, rates, merge, refresher.report_retention, shares, refresher.elapsed_s)
 
 
 class _Refresher:
@@ -77,7 +82,7 @@ class _Refresher:
     ) -> None:
         self._evidence, self._schedule, self._priors, self._slots = evidence, schedule, priors, slots
         self._offers, self._now_s, self._parameters = offers, now_s, parameters
-        self._elapsed_s = cohorts.end_cohort(schedule, now_s)
+        self.elapsed_s = cohorts.end_cohort(schedule, now_s)
         self._checkouts_per_s = cohorts.get_checkouts_per_s(schedule)
         self._times_s = np.vstack([schedule[get_cohort_rows(layout.TIME_S)], now_s])
         self._interval_s = to_column(np.maximum(np.diff(self._times_s, axis=0, prepend=self._times_s[:1]), 0.0))
@@ -86,7 +91,7 @@ class _Refresher:
         evidence[layout.EXPOSURE + LAST] *= priors.compute_cycle_factors(slots, self._times_s[LAST])
         self._mean_delay_s = censoring.compute_mean_delay_s(evidence[layout.REPORT_COUNT :])
         self._memory_s = parameters.delay_memory_s + parameters.delay_memory_factor * self._mean_delay_s
-        self.report_retention = compute_odds(to_column(-self._elapsed_s / self._memory_s))
+        self.report_retention = compute_odds(to_column(-self.elapsed_s / self._memory_s))
         evidence[layout.REPORT_COUNT :] = (evidence[layout.REPORT_COUNT :] + TINY) * self.report_retention
         open_s = np.maximum(offers.window_s.max(), _OPEN_MEAN_DELAY_COUNT * self._mean_delay_s)
         self._is_open = (now_s - self._times_s < open_s)[..., None]
@@ -102,7 +107,7 @@ class _Refresher:
         self._delays = censoring.fit_delays(evidence, expected, self._ages, prior, self._memory_s, parameters)
         expected *= self._delays.shares
         pooled = pool_cohorts(redeemed, expected)
-        batch_size = censoring.record_arrivals(self._schedule, self._elapsed_s, self.report_retention[:, 0])
+        batch_size = censoring.record_arrivals(self._schedule, self.elapsed_s, self.report_retention[:, 0])
         weights = censoring.compute_weights(redeemed, expected * pooled, batch_size, self._delays, parameters)
         self._counted_shares = self._delays.shares * weights
         rate = (redeemed.sum(axis=0) + self._prior_rate) / (expected.sum(axis=0) / self._prior_rate + 1.0)
@@ -216,6 +221,11 @@ class _Refresher:
         odds *= compute_odds(pending * (posterior.ratio - posterior.rise_ratio) * posterior.unit)
         awaited = (self._exposure * (1.0 - self._counted_shares)).sum(axis=0)
         return odds + point_masses.compute_runner_up_odds(posterior, awaited, parameters)
+
+    def compute_reported_shares(self, history: History) -> Table:
+        reported = (self._exposure * self._delays.shares * history.held_shares).sum(axis=0)
+        shares: Table = reported / (self._exposure.sum(axis=0) + TINY)
+        return shares
 
     def merge_cohorts(self, history: History) -> cohorts.Merge:
         """A merged cohort has one level and one rate for each offer, so a change between two keeps them apart."""
