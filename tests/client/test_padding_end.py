@@ -27,10 +27,24 @@ LINE_DURATION_S = 1.3e-6
 """The CPU time of a refresh per executed line (journal/bugs/n-refresh-overruns-padding.md)."""
 
 
+@pytest.fixture(params=["select", "poll"])
+def wakeup(request, monkeypatch):
+    if request.param == "poll":
+        monkeypatch.setattr("fedbandit.client.background.wakeup._SELECT_DESCRIPTOR_LIMIT", 0)
+    return Wakeup()
+
+
+def test_interrupt_ends_only_one_wait(wakeup):
+    wakeup.interrupt_wait()
+    wakeup.wait(3_600, None)
+    start_s = time.monotonic()
+    wakeup.wait(0.02, None)
+    assert time.monotonic() - start_s >= 0.02
+
+
 @pytest.mark.parametrize("timeout_s", [0.00005, 0.00505])
-def test_wait_is_not_rounded_to_milliseconds(timeout_s):
+def test_wait_is_not_rounded_to_milliseconds(wakeup, timeout_s):
     """The timeout is the padding minus the running time, so rounding it would show that time modulo 1 ms."""
-    wakeup = Wakeup()
 
     def is_wait_precise():
         start_s = time.monotonic()

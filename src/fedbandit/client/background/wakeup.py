@@ -8,10 +8,12 @@ import os
 import select
 import time
 import weakref
+from collections.abc import Collection
 from contextlib import suppress
 
 _PIPE_BYTES = 4_096
 _POLL_RESOLUTION_S = 0.001
+_SELECT_DESCRIPTOR_LIMIT = 1_024
 
 
 class Wakeup:
@@ -28,14 +30,24 @@ class Wakeup:
 
     def wait(self, timeout_s: float, descriptor: int | None) -> None:
         """Sleep until `interrupt_wait`, the timeout, or `descriptor` is readable."""
-        end_s = time.monotonic() + timeout_s
-        # `poll` counts whole milliseconds from its call, so it starts on the millisecond grid that ends at `end_s`.
-        time.sleep(max(timeout_s, 0.0) % _POLL_RESOLUTION_S)
-        poller = select.poll()
-        for each in {self._read_descriptor, descriptor or self._read_descriptor}:
-            poller.register(each, select.POLLIN)
-        events = dict(poller.poll(max(math.floor((end_s - time.monotonic()) / _POLL_RESOLUTION_S), 0)))
-        if self._read_descriptor in events:
+        descriptors, timeout_s = {self._read_descriptor, descriptor or self._read_descriptor}, max(timeout_s, 0.0)
+        if max(descriptors) < _SELECT_DESCRIPTOR_LIMIT:
+            readable: Collection[int] = select.select(descriptors, (), (), timeout_s)[0]
+        else:
+            readable = _poll_descriptors(descriptors, timeout_s)
+        if self._read_descriptor in readable:
             os.read(self._read_descriptor, _PIPE_BYTES)
-        if not events:
-            time.sleep(max(end_s - time.monotonic(), 0.0))
+
+
+def _poll_descriptors(descriptors: set[int], timeout_s: float) -> Collection[int]:
+    """Like `select`, which counts microseconds, but for any descriptor. It takes up to three wake-ups."""
+    end_s = time.monotonic() + timeout_s
+    # `poll` counts whole milliseconds from its call, so it starts on the millisecond grid that ends at `end_s`.
+    time.sleep(timeout_s % _POLL_RESOLUTION_S)
+    poller = select.poll()
+    for each in descriptors:
+        poller.register(each, select.POLLIN)
+    events = dict(poller.poll(max(math.floor((end_s - time.monotonic()) / _POLL_RESOLUTION_S), 0)))
+    if not events:
+        time.sleep(max(end_s - time.monotonic(), 0.0))
+    return events

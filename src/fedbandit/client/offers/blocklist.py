@@ -3,6 +3,7 @@
 Invariant: a fault of the file withholds more offers, never fewer.
 """
 
+import os
 import re
 import stat
 import unicodedata
@@ -49,6 +50,11 @@ class Blocklist:
         return blocked_ids, sorted(lines.difference(map(_normalize_id, blocked_ids)))
 
     def _read_content(self) -> bytes:
+        if self._content == b"":  # Most stores have no file, and look for one every second.
+            try:
+                os.lstat(self.path)
+            except (FileNotFoundError, NotADirectoryError):
+                return b""
         try:
             status = self.path.stat()
             if not stat.S_ISREG(status.st_mode) or status.st_size > MAX_FILE_BYTES:

@@ -14,7 +14,7 @@ class FileTask:
     def __init__(self, name: str, function: Callable[[], None], *, is_threaded: bool) -> None:
         self._worker, self._function = Worker(name, is_threaded=is_threaded), function
         self._future: Future[None] | None = None
-        self._skipped_count = 0
+        self._is_threaded, self._skipped_count = is_threaded, 0
 
     @property
     def is_blocked(self) -> bool:
@@ -27,7 +27,10 @@ class FileTask:
         return future
 
     def run_unless_busy(self) -> None:
-        """Raises the exception of the previous run, if it had one."""
+        """Raises the exception of the previous run, if it had one, or without a thread that of this run."""
+        if not self._is_threaded:
+            self._function()
+            return
         if self._worker.is_busy:
             self._skipped_count += 1
             return
