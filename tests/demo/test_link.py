@@ -2,6 +2,7 @@
 
 import threading
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -43,15 +44,30 @@ def post_request(link, on_wait=lambda: None):
 
 
 def test_reply_waits_until_the_store_has_served_the_earlier_checkouts():
-    cursor = CheckoutCursor(time.time() - 50)
+    start_s, served_times_s = time.time(), []
+
+    def generate_events():
+        for time_s in (start_s - 40, start_s - 1, start_s + 9e3):
+            yield time_s
+            served_times_s.append(time_s)
+
+    cursor = CheckoutCursor(start_s - 50)
     link, _, _ = create_link(cursor)
+    assert post_request(link, Mock(side_effect=lambda: cursor.start_events(generate_events()))) == REPLY
+    assert served_times_s == [start_s - 40, start_s - 1]
 
-    def serve_checkouts():
-        cursor.time_s += 10
 
-    start_s = time.time()
-    assert post_request(link, serve_checkouts) == REPLY
-    assert cursor.time_s >= start_s
+def test_error_of_a_checkout_is_kept_for_the_main_thread():
+    cursor = CheckoutCursor(0.0)
+    cursor.start_events(1 / divisor for divisor in (1, 0))
+    assert not cursor.serve_until(5.0, 1.0)
+    assert isinstance(cursor.error, ZeroDivisionError)
+
+
+def test_link_returns_only_at_the_end_of_overlapping_outages():
+    link, _, _ = create_link(CheckoutCursor(0.0), outages=((0, 20), (10, 30), (40, 40), (9_000, 11_000)))
+    last_s, first_s = link.list_outage_ends_s()
+    assert last_s - first_s == pytest.approx(10_000 - 30)
 
 
 def test_store_clock_runs_until_the_next_checkout():
@@ -69,23 +85,19 @@ def test_outage_drops_the_request_and_reply_loss_only_the_reply(changes, expecte
     assert link.failing_since_s is not None
 
 
-def test_only_a_request_on_the_checkout_thread_counts_as_blocking():
-    link, transport, recorder = create_link(CheckoutCursor(float("inf")))
-    thread = threading.Thread(target=post_request, args=(link,))
-    thread.start()
-    thread.join()
+def test_only_a_request_within_a_checkout_counts_as_blocking():
+    link, transport, recorder = create_link(cursor := CheckoutCursor(float("inf")))
+
+    def generate_events():
+        cursor.time_s = float("inf")
+        thread = threading.Thread(target=post_request, args=(link,))
+        thread.start()
+        thread.join()
+        post_request(link)
+        yield float("inf")
+
+    cursor.time_s = 0.0
+    cursor.start_events(generate_events())
+    cursor.serve_until(1.0, 1.0)
     post_request(link)
-    assert (transport.request_count, recorder.history.decisions.blocking_request_count) == (2, 1)
-
-
-def test_a_wait_for_due_checkouts_wakes_the_checkout_thread():
-    cursor, is_stopped = CheckoutCursor(0.0), threading.Event()
-
-    def serve_checkouts():
-        while not is_stopped.is_set():
-            cursor.wait_for_request(60)
-            cursor.time_s += 1
-
-    threading.Thread(target=serve_checkouts, daemon=True).start()
-    assert any(cursor.wait_until_served(1.0, 0.1) for _ in range(100))
-    is_stopped.set()
+    assert (transport.request_count, recorder.history.decisions.blocking_request_count) == (3, 1)

@@ -155,7 +155,7 @@ def check_decisions(store: StoreEvidence) -> Iterator[str]:
     if summary.decision_count != summary.checkout_count:
         yield f"only {summary.decision_count} of {summary.checkout_count} checkouts got an offer"
     if summary.blocking_request_count:
-        yield f"made {summary.blocking_request_count} requests on the thread that serves checkouts"
+        yield f"made {summary.blocking_request_count} requests within calls on the decision path"
     if summary.max_stall_s:
         yield f"a checkout stalled for {summary.max_stall_s:.1f} s, apart from waiting for a core"
     if summary.understated_age_count:

@@ -25,6 +25,7 @@ class DemoResult:
     violation_count: int
     learners: dict[str, dict[str, float]]
     decision_count: int
+    shared_decision_count: int
     offline_decision_count: int
     lost_acknowledgement_count: int
     backlog_count: int

@@ -73,6 +73,7 @@ def summarize_campaign(
         violation_count=sum(check.violation_count for check in checks),
         learners={name: outcome.figures for name, outcome in outcomes.items()},
         decision_count=decision_count,
+        shared_decision_count=sum(summary.shared_decision_count for summary in decisions),
         offline_decision_count=sum(summary.offline_decision_count for summary in decisions),
         lost_acknowledgement_count=sum(upload.is_reply_lost for upload in uploads),
         backlog_count=_count_backlog(campaign, histories),

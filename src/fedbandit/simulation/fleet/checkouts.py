@@ -58,26 +58,39 @@ def generate_checkout_times(period: Period, random_source: random.Random) -> Ite
 
 
 class CheckoutCursor:
-    """Lets the client's background thread ask the checkout thread to serve what is due, and wait for it."""
+    """Serves a store's checkouts and redemptions in order, on whichever thread first needs them served.
+
+    Waking another thread for them would take two context switches, each of which waits for a core.
+    """
 
     def __init__(self, time_s: float) -> None:
         self.time_s = time_s
-        """The scheduled time of the first checkout or redemption that the client has not seen."""
-        self._condition = threading.Condition()
+        """The scheduled time of the first event that the client has not seen. Infinite after the last."""
+        self.serving_thread_id: int | None = None
+        self.error: Exception | None = None
+        """What an event has raised. The client's background thread would only log it."""
+        self._events: Iterator[float] = iter(())
+        self._lock = threading.Lock()
+        self._lock.acquire()
 
-    def wait_for_request(self, timeout_s: float) -> None:
-        """Sleep on the checkout thread, which has served all that is due, until another thread needs more."""
-        with self._condition:
-            self._condition.notify_all()
-            self._condition.wait(timeout_s)
+    def start_events(self, events: Iterator[float]) -> None:
+        """`events` yields the time of each event, and serves that event when it is resumed."""
+        self._events = events
+        self._lock.release()
 
-    def wait_until_served(self, time_s: float, timeout_s: float) -> bool:
-        """Return whether the client has seen everything before `time_s`."""
-        with self._condition:
-            if self.time_s < time_s:
-                self._condition.notify_all()
-                self._condition.wait(timeout_s)
-            return self.time_s >= time_s
+    def serve_until(self, time_s: float, timeout_s: float) -> bool:
+        """Return whether the client has seen all events before `time_s`. `timeout_s` limits the wait for a thread."""
+        if self.time_s < time_s and self._lock.acquire(timeout=timeout_s):
+            self.serving_thread_id = threading.get_ident()
+            try:
+                while self.time_s < time_s:
+                    self.time_s = next(self._events, math.inf)
+            except Exception as error:
+                self.error = error
+            finally:
+                self.serving_thread_id = None
+                self._lock.release()
+        return self.time_s >= time_s
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

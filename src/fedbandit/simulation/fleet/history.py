@@ -34,7 +34,7 @@ class DecisionSummary(msgspec.Struct, array_like=True):
     version_regression_count: int = 0
     understated_age_count: int = 0
     blocking_request_count: int = 0
-    """Requests that the client made on the thread that serves checkouts."""
+    """Requests that the client made within a call on the decision path."""
     end_lag_s: float = 0.0
     """Real seconds from the end of the campaign until the store had served its last checkout."""
     best_value: float = 0.0
@@ -44,6 +44,7 @@ class DecisionSummary(msgspec.Struct, array_like=True):
     """Of a call on the decision path, by `StallMeter`. 0 if none exceeded its limit."""
     max_call_duration_s: float = 0.0
     """In real seconds, including the waits for a core."""
+    shared_decision_count: int = 0
 
 
 class StoreHistory(msgspec.Struct, array_like=True):

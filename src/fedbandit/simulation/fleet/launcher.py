@@ -51,7 +51,7 @@ STORE_ENVIRONMENT = {
 PROGRESS_INTERVAL_S = 0.5
 MEMORY_SAMPLING_TIME_S = 0.015
 MIN_BATCH_INTERVAL_S = 0.05
-WAKEUPS_PER_CORE_S = 300
+WAKEUPS_PER_CORE_S = 100
 STORE_NICENESS = 19
 """The replicas of a real chain do not compete with its stores for cores."""
 

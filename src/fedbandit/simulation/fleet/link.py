@@ -40,7 +40,6 @@ class SimulatedLink:
         self._outages = [(start.start_s + begin_s, start.start_s + end_s) for begin_s, end_s in plan.outages]
         self._random_source = random.Random(f"link {plan.seed}")
         self._is_connected = False
-        self._checkout_thread_id = threading.get_ident()
 
     def get_outage_end_s(self, time_s: float) -> float | None:
         """Return the end of an outage that contains `time_s`. Every outage ends with the campaign."""
@@ -48,6 +47,11 @@ class SimulatedLink:
             if start_s <= time_s < min(end_s, self._end_s):
                 return min(end_s, self._end_s)
         return None
+
+    def list_outage_ends_s(self) -> list[float]:
+        """Return the times at which the link returns, latest first."""
+        ends_s = {min(end_s, self._end_s) for start_s, end_s in self._outages if start_s < min(end_s, self._end_s)}
+        return sorted((end_s for end_s in ends_s if self.get_outage_end_s(end_s) is None), reverse=True)
 
     def post(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
@@ -82,7 +86,7 @@ class SimulatedLink:
 
     @contextmanager
     def _record_failure(self) -> Iterator[None]:
-        if threading.get_ident() == self._checkout_thread_id:
+        if threading.get_ident() == self._cursor.serving_thread_id:
             self._recorder.history.decisions.blocking_request_count += 1
         start_s = self._clock.get_time_s()
         try:
@@ -128,5 +132,5 @@ class SimulatedLink:
         while (delay_s := self._clock.to_real_s(arrival_s - self._clock.get_time_s())) > 0:
             time.sleep(min(delay_s, ON_WAIT_INTERVAL_S))
             on_wait()
-        while not self._cursor.wait_until_served(arrival_s, ON_WAIT_INTERVAL_S):
+        while not self._cursor.serve_until(arrival_s, ON_WAIT_INTERVAL_S):
             on_wait()

@@ -35,7 +35,7 @@ def read_core_waits_s() -> dict[str, float]:
 
 
 class StallMeter:
-    """For one thread. `max_duration_s` is the longest call, with nothing subtracted."""
+    """For one thread at a time. `max_duration_s` is the longest call, with nothing subtracted."""
 
     def __init__(self, report_stall: Callable[[float], None]) -> None:
         self._report_stall = report_stall

@@ -5,7 +5,7 @@ import math
 import os
 import random
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 import msgspec
@@ -33,9 +33,9 @@ from fedbandit.simulation.fleet.recorder import Recorder
 from fedbandit.simulation.fleet.stall_meter import StallMeter
 
 MAINTENANCE_INTERVAL_S = 0.9
-MAINTENANCE_BATCH_COUNT = 3
-"""A fleet that fills its cores reads each status less often."""
-MAX_SLEEP_S = 1.0
+POLL_INTERVAL_S = 1.0
+MAX_STEP_INTERVAL_S = 600.0
+"""In campaign time. A real store takes a step each second, and its planner takes a long gap for closing hours."""
 DRAIN_TIMEOUT_S = 60.0
 AGE_TOLERANCE_S = 1e-3
 
@@ -54,8 +54,8 @@ def _create_client_class(history: StoreHistory, cursor: CheckoutCursor, clock: C
 
         def run_step(self) -> float:
             """The store's clock stands at the first unserved checkout, so a step would otherwise wait for a batch."""
-            cursor.wait_until_served(clock.get_time_s(), MAX_SLEEP_S)
-            return super().run_step()
+            cursor.serve_until(clock.get_time_s(), POLL_INTERVAL_S)
+            return min(super().run_step(), MAX_STEP_INTERVAL_S)
 
     return RecordingClient
 
@@ -73,7 +73,7 @@ class SimulatedStore:
         self._plan = plan
         self._start = start
         self._counters = counters
-        self._min_sleep_s = batch_interval_s
+        self._batch_interval_s = batch_interval_s
         self._parent_pid = parent_pid
         self._config = msgspec.structs.replace(plan.config, catalogue=start.catalogue)
         self._clock = Clock(start.time_scale, start.clock_origin_s)
@@ -85,30 +85,57 @@ class SimulatedStore:
         self._summary = self._recorder.history.decisions
         self._link = SimulatedLink(transport, self._recorder, plan, start, self._cursor)
         self._view_version = ViewVersion(0, 0)
-        self._outage_end_s: float | None = None
-        self._next_maintenance_s = 0.0
-        self._stall_meter = StallMeter(self._record_stall)
+        self._end_s = start.start_s + start.duration_s
+        self._stall_meter, self._status_meter = StallMeter(self._record_stall), StallMeter(self._record_stall)
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
         clock = StoreClock(self._clock.scale, self._clock.origin_s, cursor=self._cursor)
         client_class = _create_client_class(self._recorder.history, self._cursor, self._clock)
         with client_class(self._config, state_directory, clock=clock, transport=self._link) as self._client:
-            for period in generate_periods(self._plan, self._start):
-                self._serve_period(period)
-            end_s = self._start.start_s + self._start.duration_s
-            self._summary.end_lag_s = self._clock.to_real_s(max(self._clock.get_time_s() - end_s, 0))
-            self._advance_to(end_s)
-            self._cursor.time_s = math.inf
+            self._cursor.start_events(self._generate_events())
+            self._serve_batches()
             self._drain_uploads()
             self._publish_counters()
-        self._summary.max_call_duration_s = self._stall_meter.max_duration_s
+        self._summary.max_call_duration_s = max(self._stall_meter.max_duration_s, self._status_meter.max_duration_s)
         self._recorder.history.sealed = [sealed.sealed_bytes for sealed in read_increments(state_directory)]
         return self._recorder.history
 
-    def _serve_period(self, period: Period) -> None:
+    def _serve_batches(self) -> None:
+        """The client's thread serves what is due before each step. This one goes on while a request blocks that."""
+        clock, cursor, outage_ends_s = self._clock, self._cursor, self._link.list_outage_ends_s()
+        next_maintenance_s = 0.0
+        while True:
+            if time.monotonic() >= next_maintenance_s:
+                next_maintenance_s = time.monotonic() + MAINTENANCE_INTERVAL_S
+                self._exit_if_orphaned()
+                self._publish_counters()
+            cursor.serve_until(now_s := clock.get_time_s(), POLL_INTERVAL_S)
+            if cursor.error is not None:
+                raise cursor.error
+            if outage_ends_s and now_s >= outage_ends_s[-1]:
+                outage_ends_s = [end_s for end_s in outage_ends_s if end_s > now_s]
+                self._client.request_sync()
+            if cursor.time_s == math.inf:
+                return
+            next_batch_s = max(cursor.time_s, now_s + self._batch_interval_s * clock.scale)
+            wake_s = min(next_batch_s, *outage_ends_s[-1:], self._end_s)
+            sleep_s = clock.to_real_s(wake_s - clock.get_time_s())
+            time.sleep(min(max(sleep_s, 0.0), max(self._batch_interval_s, MAINTENANCE_INTERVAL_S)))
+
+    def _generate_events(self) -> Iterator[float]:
+        """See `CheckoutCursor.start_events`."""
+        for period in generate_periods(self._plan, self._start):
+            yield from self._generate_checkouts(period)
+        self._summary.end_lag_s = self._clock.to_real_s(max(self._clock.get_time_s() - self._end_s, 0))
+        yield from self._generate_redemptions(self._end_s)
+        yield self._end_s
+
+    def _generate_checkouts(self, period: Period) -> Iterator[float]:
         best_value = max(period.expected_values.values())
         for time_s in generate_checkout_times(period, self._random_source):
-            self._advance_to(time_s)
+            if self._delayed_redemptions:
+                yield from self._generate_redemptions(time_s)
+            yield time_s
             regret = best_value - self._serve_checkout(period, time_s)
             bucket = int((time_s - self._start.start_s) / self._start.duration_s * REGRET_BUCKET_COUNT)
             self._summary.regret_by_bucket[min(bucket, REGRET_BUCKET_COUNT - 1)] += regret
@@ -142,32 +169,11 @@ class SimulatedStore:
             delay_s = draw_redemption_delay_s(self._plan.redemption_delay_s, self._random_source)
             heapq.heappush(self._delayed_redemptions, (time_s + delay_s, decision_id))
 
-    def _advance_to(self, time_s: float) -> None:
-        """Wait until `time_s`, and report each redemption that is due before it at its own time."""
-        while self._delayed_redemptions and self._delayed_redemptions[0][0] <= time_s:
+    def _generate_redemptions(self, end_s: float) -> Iterator[float]:
+        while self._delayed_redemptions and self._delayed_redemptions[0][0] <= end_s:
             report_time_s, decision_id = heapq.heappop(self._delayed_redemptions)
-            self._wait_until(report_time_s)
+            yield report_time_s
             self._stall_meter.run_call(self._client.record_outcome, decision_id, redeemed=True)
-        self._wait_until(time_s)
-
-    def _wait_until(self, time_s: float) -> None:
-        self._cursor.time_s = time_s
-        while True:
-            now_s = self._clock.get_time_s()
-            if self._outage_end_s is not None and now_s >= self._outage_end_s:
-                self._outage_end_s = None
-                self._client.request_sync()
-            if time.monotonic() >= self._next_maintenance_s:
-                self._next_maintenance_s = time.monotonic() + max(
-                    MAINTENANCE_INTERVAL_S, MAINTENANCE_BATCH_COUNT * self._min_sleep_s
-                )
-                self._exit_if_orphaned()
-                self._outage_end_s = self._link.get_outage_end_s(now_s)
-                self._publish_counters()
-            if now_s >= time_s:
-                return
-            sleep_s = self._clock.to_real_s(min(time_s, self._outage_end_s or math.inf) - now_s)
-            self._cursor.wait_for_request(min(max(sleep_s, self._min_sleep_s), MAX_SLEEP_S))
 
     def _record_stall(self, stall_s: float) -> None:
         self._summary.max_stall_s = max(self._summary.max_stall_s, stall_s)
@@ -177,11 +183,12 @@ class SimulatedStore:
             os._exit(1)
 
     def _publish_counters(self) -> None:
-        status = self._stall_meter.run_call(self._client.get_status)
+        status = self._status_meter.run_call(self._client.get_status)
+        self._summary.shared_decision_count = status.shared_decision_count
         counters = self._counters
         counters["decision_count"] = self._summary.decision_count
         counters["acknowledged_count"] = len(self._recorder.acknowledged_sequences)
-        counters["is_offline"] = self._outage_end_s is not None
+        counters["is_offline"] = self._link.get_outage_end_s(self._clock.get_time_s()) is not None
         counters["view_age_s"] = math.nan if status.view_age_s is None else status.view_age_s
         counters["budget_fraction"] = status.period_cost / status.period_limit
         counters["lag_s"] = self._clock.to_real_s(max(self._clock.get_time_s() - self._cursor.time_s, 0))
@@ -192,4 +199,4 @@ class SimulatedStore:
         while not self._recorder.stop_if_idle() and time.monotonic() < deadline_s:
             self._exit_if_orphaned()
             self._client.request_sync()
-            time.sleep(MAX_SLEEP_S)
+            time.sleep(POLL_INTERVAL_S)
