@@ -9,16 +9,21 @@ import itertools
 import shutil
 import tempfile
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from fedbandit import StoreClient
 from fedbandit.client.budget.key_charges import KeyCharges
 from fedbandit.coordinator.operator_changes.changes import SetHoldout, UpdateOffers
+from fedbandit.learning.view.demand import Demand, is_anchor_slot
+from fedbandit.learning.view.model import SegmentModel, encode_model
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import (
@@ -61,6 +66,7 @@ class Observation(NamedTuple):
     exchanges: list
     statuses: list
     values_before_noise: list
+    slot_ids: list
     charges: list
     """The budget period and the cost of each vector in `values_before_noise`."""
 
@@ -100,7 +106,19 @@ UNDISTURBED_ROUNDS = [Round([*CUSTOMER_KEYS, None, *[NEW_KEY] * 4], "none", each
 scripts = st.lists(rounds, min_size=2, max_size=6).map(lambda script: script + UNDISTURBED_ROUNDS)
 
 
-def observe_history(directory, script, get_secret, client_class=StoreClient, cost=BUDGET):
+def publish_anchors(coordinator):
+    """Ask only for the two panels that keep their waits. One is longer than the outcome window."""
+    ones = np.ones(len(OFFER_IDS))
+    anchor = Demand(1.0, 1.0, 5, len(ones), 600.0, ones, 7.4 * ones, 45 * ones)
+    idle = replace(anchor, panel_probability=0.0, final_probability=0.0)
+    demands = idle, idle, anchor, replace(anchor, slot_exponent=4, wait_s=8 * ones)
+    prior = create_default_prior(ones, np.nan * ones, coordinator.clock.true_s)
+    coordinator.publish_estimates(encode_model(SegmentModel(np.arange(len(ones)), prior, demands, 30.0)))
+
+
+def observe_history(
+    directory, script, get_secret, client_class=StoreClient, cost=BUDGET, publish=Coordinator.publish_demand
+):
     """Run the default planner. The sampler returns constants, so that the views and the bytes are comparable."""
     values_before_noise, charges, period_index = [], [], 0
 
@@ -110,7 +128,7 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
         return [1] * len(values)
 
     coordinator = Coordinator(ManualClock(), upload_interval_s=0, renewal_ms=round(PERIOD_DAYS * DAY_S * 1000))
-    coordinator.publish_demand()
+    publish(coordinator)
     store = Store(
         coordinator,
         directory / "state",
@@ -149,6 +167,8 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
         elif event == "reboot":  # With a wall clock that restarts in the past.
             store.clock.monotonic_s, store.clock.wall_error_s = 0.0, store.clock.wall_error_s - 1e6
             store.restart_after_crash()
+        elif event == "downtime":  # Too long for the store to believe its wall clock before the next view.
+            store.reboot_machine(5 * DAY_S)
         elif event == "restart":
             store.client.close()
             store.start_client()
@@ -165,7 +185,8 @@ def observe_history(directory, script, get_secret, client_class=StoreClient, cos
             store.skip_time(PERIOD_DAYS * DAY_S)
         statuses.append(msgspec.structs.replace(store.status, late_redemption_count=0))
     store.client.close()
-    return Observation(store.link.exchanges, statuses, values_before_noise, charges)
+    slot_ids = [increment.slot_id for increment in store.link.list_increments()]
+    return Observation(store.link.exchanges, statuses, values_before_noise, slot_ids, charges)
 
 
 def compute_max_loss(one, other):
@@ -192,6 +213,21 @@ def test_requests_times_and_status_do_not_depend_on_secrets(tmp_path_factory, sc
         for cycle in (first, second)
     )
     assert one.values_before_noise, "the script must lead to an upload"
+    assert one.exchanges == other.exchanges
+    assert one.statuses == other.statuses
+
+
+@settings(max_examples=6, phases=[Phase.generate])
+@given(script=scripts, first=secret_cycles, second=secret_cycles)
+def test_members_of_the_long_wait_panels_and_stores_after_a_downtime_reveal_no_secrets(
+    tmp_path_factory, script, first, second
+):
+    script = [*script, Round([NEW_KEY], "downtime", 10.0), *UNDISTURBED_ROUNDS]
+    one, other = (
+        observe_history(tmp_path_factory.mktemp("state"), script, cycle_secrets(cycle), publish=publish_anchors)
+        for cycle in (first, second)
+    )
+    assert one.slot_ids and is_anchor_slot(np.array(one.slot_ids)).all()
     assert one.exchanges == other.exchanges
     assert one.statuses == other.statuses
 

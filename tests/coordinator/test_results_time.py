@@ -67,7 +67,6 @@ def test_day_under_a_wrong_clock_lists_the_offers_that_were_served():
     assert list_days(chain) == [tuple(select_day(day).values()) for day in range(3)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a row that has moved back lies before its slot, so it has no trust")
 def test_evidence_from_under_a_wrong_clock_counts_after_the_correction():
     chain = Chain(99)
     skip_days(chain, 10)

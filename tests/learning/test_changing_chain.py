@@ -47,7 +47,6 @@ def test_pilot_keeps_its_weight_after_the_rollout_also_in_rows_that_arrive_late(
     assert rows.trust[rows.times_s == PILOT_S].sum() > 95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resent row cannot be told from a backdated one")
 def test_pilot_keeps_its_weight_if_it_is_resent_after_the_rollout(rng):
     chain = describe_rollout()
     pilot = draw_single_runs(chain, np.full((100, 2), 0.3), PILOT_S, rng)
@@ -63,6 +62,20 @@ def test_faulty_stores_cannot_backdate_rows_into_the_pilot(rng, first_store, tim
     rollout = draw_single_runs(chain, np.full((4000, 2), 0.3), chain.now_s, rng)
     faulty = draw_single_runs(chain, np.zeros((140, 2)), time_s, rng)[first_store : first_store + 40]
     assert get_trusted_rows(np.concatenate([pilot, rollout, faulty]), chain).sums.min() > 30
+
+
+@pytest.mark.parametrize(("store_count", "expected_trust"), [(3, 0), (300, 285)])
+def test_rows_that_precede_their_slots_count_if_more_stores_have_them_than_can_be_faulty(
+    rng, store_count, expected_trust
+):
+    chain = describe_chain(300, 2, PILOT_S)
+    table = draw_single_runs(chain, np.full((300, 2), 0.3), PILOT_S + 400 * DAY_S, rng)
+    draws = lottery.draw_panel_numbers(chain.store_keys, table["slot_id"])
+    table, fit = table[np.argsort(draws)[:store_count]], None
+    table["time_s"] = PILOT_S
+    for count in (2, store_count):
+        fit = estimate_models(table[:count], chain, fit).fit
+    assert fit.prepared.rows.trust.sum() == pytest.approx(expected_trust, rel=0.06)
 
 
 def test_retiring_most_offers_keeps_the_evidence_of_the_others(rng):

@@ -12,7 +12,7 @@ from fedbandit.learning.demand.value import compute_search_share
 from fedbandit.learning.estimation.delays import fit_view_delays
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
-from fedbandit.learning.estimation.rows import find_context_offers, prepare_table, select_offers
+from fedbandit.learning.estimation.rows import prepare_table, select_offers
 from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import Prior
@@ -30,8 +30,7 @@ class Estimate:
 
 def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit | None) -> Estimate | None:
     """A pure function. `previous` is a warm start. Return None if the catalogue has no current offer."""
-    context_numbers = find_context_offers(table, chain.catalogue, chain.now_s)
-    offers = select_offers(chain.catalogue, chain.now_s, context_numbers.tolist())
+    offers = select_offers(table, chain.catalogue, chain.now_s)
     if not len(current := np.flatnonzero(offers.end_s > chain.now_s)):
         return None
     if not len(table):  # No pass would move a warm start to a new `prior_rate`, or undo an excluded store.
@@ -55,7 +54,7 @@ def summarize_estimate(estimate: Estimate, chain: ChainDescription) -> RateSumma
     fit = estimate.fit
     priors = build_priors(fit, np.zeros(len(fit.offers.numbers)), chain.now_s, chain.store_count)
     summary = summarize_rates(fit, estimate.fit.prepared.rows, priors, chain.store_count, chain.now_s)
-    return RateSummary._make(each[..., np.isin(summary.numbers, estimate.models[0].offer_numbers)] for each in summary)
+    return summary.select_offers(np.isin(summary.numbers, estimate.models[0].offer_numbers))
 
 
 def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count: int) -> list[Prior]:

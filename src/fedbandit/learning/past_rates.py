@@ -15,18 +15,18 @@ from fedbandit.learning.estimator import build_priors
 def summarize_past_rates(table: EvidenceTable, chain: ChainDescription, spans_s: FloatArray) -> RateSummary:
     """Return each offer's mean rates over its own span, from the rows up to the end of the last span.
 
-    `chain.catalogue` has exactly the offers to fit, in ascending order of number and without ends. `spans_s` has the
-    start and the end of each. `chain.now_s` is the present, by which the rows' trust is judged.
+    `spans_s` has the start and the end of each offer of `chain.catalogue` that has no `end_s`, in ascending order of
+    number. The other offers have ended earlier. `chain.now_s` is the present, by which the rows' trust is judged.
     """
-    offers, end_s = select_offers(chain.catalogue, chain.now_s), float(spans_s.max())
-    rows = prepare_table(table, offers, chain, None).rows
+    offers, end_s = select_offers(table, chain.catalogue, chain.now_s), float(spans_s.max())
+    rows, is_reported = prepare_table(table, offers, chain, None).rows, np.isinf(offers.end_s)
     rows, chain = Rows._make(column[rows.times_s <= end_s] for column in rows), replace(chain, now_s=end_s)
     fit = fit_chain(rows, offers, chain, None)
-    priors = build_priors(fit, np.zeros(len(spans_s)), end_s, chain.store_count)
-    summary = summarize_rates(fit, rows, priors, chain.store_count, end_s)
+    priors = build_priors(fit, np.zeros(len(is_reported)), end_s, chain.store_count)
+    summary = summarize_rates(fit, rows, priors, chain.store_count, end_s).select_offers(is_reported)
     edges_s = np.concatenate([[-np.inf], fit.paths.bin_start_s[1:], [np.inf]])
     overlaps_s = np.diff(np.clip(edges_s[:, None], *spans_s.T), axis=0)
-    ratios = np.exp(fit.paths.log_rate - fit.paths.log_rate[-1])
+    ratios = np.exp(fit.paths.log_rate - fit.paths.log_rate[-1])[..., is_reported]
     factors = np.einsum("to,tso->so", overlaps_s / overlaps_s.sum(axis=0), ratios)
     return summary._replace(
         **{name: np.minimum(getattr(summary, name) * factors, 1.0) for name in ("rate", "lower", "upper")}

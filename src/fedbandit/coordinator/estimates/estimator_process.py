@@ -9,6 +9,7 @@ import numpy as np
 from fedbandit.coordinator.estimates.estimation_job import EstimationJob, EstimationResult
 from fedbandit.coordinator.estimates.evidence_copy import EvidenceCopy, convert_rows
 from fedbandit.coordinator.estimates.publication_policy import PublicationPolicy
+from fedbandit.coordinator.estimates.retired_offers import RetiredOffers
 from fedbandit.coordinator.results.recorder import ResultRecorder
 from fedbandit.coordinator.state.commands import (
     EstimationBasis,
@@ -36,6 +37,7 @@ class JobRunner:
         self._store_keys = np.zeros(0, np.uint64)
         self._publication = PublicationPolicy()
         self._recorder = ResultRecorder()
+        self._retired_offers = RetiredOffers()
         self._expected_revision = self._change_count = -1
         self._expected_basis = EstimationBasis()
 
@@ -52,7 +54,7 @@ class JobRunner:
         self._store_keys = np.concatenate([self._store_keys, new_keys])
         chain = ChainDescription(
             now_s=job.basis.time_ms / 1000,
-            catalogue=job.catalogue,
+            catalogue=self._retired_offers.extend_catalogue(job.catalogue, job.results),
             segment_store_counts=np.array([segment.store_count for segment in job.segments]),
             store_keys=self._store_keys,
             budget_limit=job.budget.median_limit,
@@ -77,7 +79,8 @@ class JobRunner:
             decode_model(segment.estimates)  # A model that stores would reject fails the job, and the last one stays.
         self._expected_revision, self._expected_basis = job.previous_revision + (segments is not None), job.basis
         latest = summarize_estimate(estimate, chain) if estimate and segments else None
-        results = self._recorder.build_update(job.results, self._evidence.get_stored_rows(job.evidence), chain, latest)
+        stored_rows = self._evidence.get_stored_rows(job.evidence)
+        results = self._recorder.build_update(job.results, job.catalogue, stored_rows, chain, latest)
         command = PublishEstimates(
             job.previous_revision, job.basis, segments, bucket_full_s=self._publication.bucket_full_s, results=results
         )

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.coordinator.estimates.evidence_copy import StoredRows, convert_rows
+from fedbandit.coordinator.estimates.retired_offers import create_offer
 from fedbandit.coordinator.results import evaluation, tables
 from fedbandit.coordinator.results.basis import BASIS_DTYPE, RowIndex, compare_bases
 from fedbandit.coordinator.results.inputs import ResultsInput
@@ -52,9 +53,14 @@ class ResultRecorder:
         self._bucket_full_s = 0.0
 
     def build_update(
-        self, job: ResultsInput, rows: StoredRows, chain: ChainDescription, latest: RateSummary | None
+        self,
+        job: ResultsInput,
+        catalogue: Catalogue,
+        rows: StoredRows,
+        chain: ChainDescription,
+        latest: RateSummary | None,
     ) -> ResultsUpdate:
-        """`latest` summarizes the model that this run publishes, if any."""
+        """`chain` also has the offers that `catalogue` has retired. `latest` summarizes a published model."""
         known = self._periods | {each.start_ms: each for each in job.changed_periods}
         self._periods = {start_ms: known[start_ms] for start_ms in job.open_starts_ms}
         self._offer_numbers = self._offer_numbers if job.offer_numbers is None else job.offer_numbers
@@ -64,10 +70,10 @@ class ResultRecorder:
             offer_ids = tuple(table.offer_ids[index] for index in np.flatnonzero(table.has_evidence))
             update = msgspec.structs.replace(update, latest=tables.encode_table(table), estimated_offer_ids=offer_ids)
         if job.released is not None:
-            migrated = migrate_results(job, chain.catalogue, self._offer_numbers, rows)
+            migrated = migrate_results(job, catalogue, self._offer_numbers, rows)
             return msgspec.structs.replace(update, migrated=migrated, has_backlog=True)
         results = Results(job.until_ms, tuple(self._periods.values()))
-        periods = extend_results(results, chain.catalogue, job.store_counts, job.time_ms).periods
+        periods = extend_results(results, catalogue, job.store_counts, job.time_ms).periods
         # After a restore, logged time can be behind the periods from a copy of the settings.
         periods = tuple(each for each in periods if each.end_ms <= job.time_ms)
         updates, has_backlog = self._update_periods(periods, rows, chain, job.time_ms)
@@ -145,19 +151,9 @@ def estimate_period(period: Period, numbers: IntArray, rows: StoredRows, chain: 
     indexes = np.flatnonzero((table.offers["served_s"] > 0) & (numbers != UNKNOWN_NUMBER))
     if not len(indexes := indexes[np.argsort(numbers[indexes])]):
         return table
-    offers = tuple(
-        Offer(
-            run.offer_id,
-            int(numbers[index]),
-            value=run.value,
-            start_s=min(run.launch_s, run.start_ms / 1000),
-            outcome_window_s=run.outcome_window_s,
-            segments=run.segments,
-            prior_rate=run.prior_rate,
-        )
-        for index in indexes
-        for run in [last_runs[table.offer_ids[index]]]
-    )
+    offers = [create_offer(last_runs[table.offer_ids[index]], int(numbers[index])) for index in indexes]
+    earlier_offers = (each for each in chain.catalogue.offers if 1000 * (each.end_s or np.inf) <= period.start_ms)
+    offers += [each for each in earlier_offers if each.offer_id not in last_runs]
     selected = _select_rows(rows, list(period.store_counts), period.end_ms + SLOT_MARGIN_MS)
     names, counts = list(period.store_counts), list(period.store_counts.values())
     if len(other_indexes := np.unique(selected["owner_index"][selected["segment_index"] == len(names)])):
@@ -165,7 +161,7 @@ def estimate_period(period: Period, numbers: IntArray, rows: StoredRows, chain: 
     connected_share = chain.count_connected_stores(np.array([period.end_ms / 1000]))[0] / max(sum(counts), 1)
     past_chain = replace(
         chain,
-        catalogue=Catalogue(offers),
+        catalogue=Catalogue(tuple(offers)),
         segment_names=tuple(names),
         segment_store_counts=np.ceil(np.array(counts) * min(connected_share, 1.0)).astype(np.int64),
     )

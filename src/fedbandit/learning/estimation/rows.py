@@ -1,6 +1,5 @@
 """The offers in the model, and the evidence table's rows for them as columns."""
 
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +8,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.paths import OfferPrior
-from fedbandit.learning.estimation.trust import compute_trust
+from fedbandit.learning.estimation.trust import TimeClaims, compute_trust, find_time_claims
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.demand import MAX_RUN_LENGTH
 from fedbandit.learning.view.prior import center_log_values, get_initial_log_rates
@@ -59,7 +58,7 @@ class Rows(NamedTuple):
     trust: FloatArray
 
 
-def find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> IntArray:
+def _find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> IntArray:
     """Return the numbers of the ended offers that stay in the fit: those with the latest seals.
 
     They carry the delays, the spreads and the common level into each new set of offers.
@@ -75,8 +74,8 @@ def find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float
     return numbers[np.lexsort((numbers, seal_s[numbers]))[-MAX_CONTEXT_OFFER_COUNT:]]
 
 
-def select_offers(catalogue: Catalogue, now_s: float, context_numbers: Iterable[int] = ()) -> Offers:
-    context = set(context_numbers)
+def select_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> Offers:
+    context = set(_find_context_offers(table, catalogue, now_s).tolist())
     offers = sorted(
         (
             each
@@ -115,12 +114,14 @@ def prepare_table(
     If `table` only appends to the previous one, the work is limited to the slots of the new rows. A change inside
     earlier rows, such as a store's new segment, is not detected, so `previous` must then be None.
     """
-    if previous is None or not _is_extension(table, offers, previous):
-        return PreparedTable(table, offers, _select_rows(table, np.ones(len(table), bool), offers, chain))
-    slot_ids = np.unique(table["slot_id"][len(previous.table) :])
-    if not len(slot_ids):
+    previous = previous if previous is not None and _is_extension(table, offers, previous) else None
+    if previous is not None and len(previous.table) == len(table):
         return PreparedTable(table, offers, previous.rows)
-    changed = _select_rows(table, np.isin(table["slot_id"], slot_ids), offers, chain)
+    claims = find_time_claims(table, chain)
+    if previous is None or claims != find_time_claims(previous.table, chain):
+        return PreparedTable(table, offers, _select_rows(table, np.ones(len(table), bool), offers, chain, claims))
+    slot_ids = np.unique(table["slot_id"][len(previous.table) :])
+    changed = _select_rows(table, np.isin(table["slot_id"], slot_ids), offers, chain, claims)
     is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
     columns = (np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
     return PreparedTable(table, offers, Rows._make(columns))
@@ -132,14 +133,16 @@ def _find_expected_rows(table: EvidenceTable) -> BoolArray:
     return np.asarray(has_slot | (table["store_index"] == COHORT_STORE_INDEX) | ~np.logical_or.accumulate(has_slot))
 
 
-def _select_rows(table: EvidenceTable, is_selected: BoolArray, offers: Offers, chain: ChainDescription) -> Rows:
+def _select_rows(
+    table: EvidenceTable, is_selected: BoolArray, offers: Offers, chain: ChainDescription, claims: TimeClaims
+) -> Rows:
     decisions = table["decision_count"]
     is_usable = is_selected & _find_expected_rows(table) & (decisions > 0)
     is_usable &= decisions <= 2 * MAX_RUN_LENGTH * table["effective_store_count"]
     # The table is in the order of arrival, and no row's time is after its arrival.
     table, arrival_s = table[is_usable], np.maximum.accumulate(table["time_s"])[is_usable]
     table["wait_s"] = np.maximum(table["wait_s"], 0.0)  # It is negative if an increment's two times are reversed.
-    trust, times_s = compute_trust(table, np.minimum(arrival_s, chain.now_s), chain)
+    trust, times_s = compute_trust(table, np.minimum(arrival_s, chain.now_s), chain, claims)
     indexes = np.searchsorted(offers.numbers[:-1], table["offer_number"])
     is_trusted = (trust > MIN_TRUST) & (offers.numbers[indexes] == table["offer_number"])
     table = table[is_trusted]

@@ -37,6 +37,9 @@ class RateSummary(NamedTuple):
     delay_log_sd: FloatArray
     """By offer, of the error that it shares with the offers of its window class."""
 
+    def select_offers(self, mask: BoolArray) -> "RateSummary":
+        return RateSummary._make(column[..., mask] for column in self)
+
 
 def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int, now_s: float) -> RateSummary:
     rate, variance = np.array([each.mean_rate for each in priors]), np.array([each.mean_variance for each in priors])

@@ -5,10 +5,12 @@ Other draws are uniform, and a minority cannot make them dense. A slot's panel t
 lengths and costs the demand asked for, so no past demand is needed.
 
 A panel is judged by the stores that were connected when its rows arrived. Later growth cannot lower its weight, and a
-faulty store cannot backdate a row to a time at which the chain was small.
+faulty store cannot backdate a row to a time at which the chain was small. An exception to these rules of time holds
+only if more stores claim it than can be faulty.
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -33,12 +35,49 @@ def number_groups(*columns: IndexArray) -> tuple[IndexArray, IndexArray]:
     return groups, members
 
 
-def compute_trust(rows: EvidenceTable, arrival_s: FloatArray, chain: ChainDescription) -> tuple[FloatArray, FloatArray]:
+class TimeClaims(NamedTuple):
+    """What more stores claim than can be faulty.
+
+    Attributes:
+        lead_days: By how much rows precede their slots. A correction of the clock moves only their times.
+        size_exponents: The binary exponents of earlier sizes of the chain, whose rows arrived after it had grown, as
+            those do that are resent after a restore.
+    """
+
+    lead_days: tuple[int, ...] = ()
+    size_exponents: tuple[int, ...] = ()
+
+
+def find_time_claims(table: EvidenceTable, chain: ChainDescription) -> TimeClaims:
+    """`table` is in the order of arrival."""
+    stores, times_s = table["store_index"], table["time_s"].copy()
+
+    def confirm_values(values: IntArray) -> tuple[int, ...]:
+        indexes = np.flatnonzero((values > 0) & (stores != COHORT_STORE_INDEX))
+        unique_values, groups = np.unique(values[indexes], return_inverse=True)
+        store_counts = np.bincount(groups[number_groups(groups, stores[indexes])[1]])
+        return tuple(unique_values[store_counts > count_faulty_stores(chain.store_count)].tolist())
+
+    lead_s = lottery.get_slot_spans_s(table["slot_id"])[0] - HOUR_S - times_s
+    claims = TimeClaims(confirm_values(np.ceil(lead_s / DAY_S).astype(np.int64)))
+    if chain.connected_spans_s is None:
+        return claims
+    exponents = np.frexp(chain.count_connected_stores(np.maximum(times_s, chain.connected_spans_s[stores, 0])))[1]
+    return claims._replace(size_exponents=confirm_values(exponents * (exponents < np.maximum.accumulate(exponents))))
+
+
+def compute_trust(
+    rows: EvidenceTable, arrival_s: FloatArray, chain: ChainDescription, claims: TimeClaims | None = None
+) -> tuple[FloatArray, FloatArray]:
     """Return weights from 0 to 1, judged from public fields alone, and the rows' times within their panel's range.
 
     `rows` must hold all rows of the slots in it, also those of retired offers. `arrival_s` is a lower bound on the
     time at which each was merged.
     """
+    claims = claims or TimeClaims()
+    if claims.size_exponents:
+        is_confirmed = np.isin(np.frexp(chain.count_connected_stores(rows["time_s"]))[1], claims.size_exponents)
+        arrival_s = np.where(is_confirmed, rows["time_s"], arrival_s)
     offers, connected_s = np.unique(rows["offer_number"], return_inverse=True)[1], arrival_s
     if chain.connected_spans_s is not None:
         connected_s = chain.connected_spans_s[rows["store_index"], 0]
@@ -50,7 +89,8 @@ def compute_trust(rows: EvidenceTable, arrival_s: FloatArray, chain: ChainDescri
     if len(unassigned := np.flatnonzero(is_single & (slot_ids == 0))):
         trust[unassigned] = _weigh_unassigned_rows(rows[unassigned], offers[unassigned], store_counts[unassigned])
     start_s, end_s = lottery.get_slot_spans_s(slot_ids)
-    is_in_slot = (start_s - HOUR_S <= times_s) & (times_s <= 2 * end_s - start_s + DAY_S)
+    leads_s = DAY_S * np.unique([0, *(days + step for days in claims.lead_days for step in (-1, 0, 1)), np.inf])
+    is_in_slot = times_s + leads_s[np.searchsorted(leads_s, start_s - HOUR_S - times_s)] <= 2 * end_s - start_s + DAY_S
     is_valid_slot = (slot_ids > 0) & (slot_ids % 2**lottery.MIN_SLOT_EXPONENT == 0)
     assigned = np.flatnonzero(is_single & is_valid_slot & is_in_slot)
     columns = slot_ids[assigned], connected_s[assigned], arrival_s[assigned], store_counts[assigned]
