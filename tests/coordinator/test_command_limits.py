@@ -1,6 +1,8 @@
 """Every documented limit works, what exceeds one is refused before it is logged, and small changes stay small."""
 
+import asyncio
 import functools
+from types import SimpleNamespace
 from typing import get_args
 
 import msgspec
@@ -14,6 +16,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
+from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT, Budget
 from fedbandit.coordinator.state.commands import ApplyChange, Tick
 from fedbandit.coordinator.state.store_changes import StoreChangeCursor
@@ -71,6 +74,38 @@ def test_chain_above_the_store_limit_may_change_but_not_grow(monkeypatch):
     check_new_change(state, changes.UpsertStores((changes.Enrolment("a", "port", None, None),)))
     with pytest.raises(InputError, match="would make 4 stores"):
         check_new_change(state, changes.UpsertStores((changes.Enrolment("d", "port", bytes(32), 10**9),)))
+
+
+@pytest.mark.parametrize(
+    "build_change",
+    [
+        lambda name: changes.UpsertStores((changes.Enrolment(name, "city", name.encode().ljust(32), 10**9),)),
+        lambda name: changes.UpsertOffers((Offer(name, name="x" * 200),)),
+    ],
+)
+def test_concurrent_changes_cannot_exceed_a_limit_together(build_change, monkeypatch):
+    coordinator = InMemoryCoordinator()
+    monkeypatch.setattr(limits, "MAX_ENROLLED_STORE_COUNT", len(coordinator.state.accounts) + 2)
+    monkeypatch.setattr(limits, "MAX_CATALOGUE_BYTES", len(encode_message(coordinator.state.catalogue.offers)) + 650)
+
+    async def commit_command(command):
+        await asyncio.sleep(0)
+        coordinator.apply(command)
+
+    async def submit_changes():
+        wait = functools.partial(asyncio.sleep, 0, True)
+        service = SimpleNamespace(
+            state=coordinator.state,
+            group_commit=SimpleNamespace(confirm_state=wait, commit=commit_command),
+            _settings_mirror=SimpleNamespace(wait_for_majority=wait),
+        )
+        commands = [ApplyChange(name, ADMIN_HASH, build_change(name)) for name in "wxyz"]
+        submissions = (Coordinator.submit_change(service, command) for command in commands)
+        return await asyncio.gather(*submissions, return_exceptions=True)
+
+    replies = asyncio.run(submit_changes())
+    assert [type(each) for each in replies] == [changes.ChangeReply] * 2 + [InputError] * 2
+    assert "the limit is" in str(replies[-1])
 
 
 def test_request_with_too_many_values_is_refused_before_it_is_decoded():

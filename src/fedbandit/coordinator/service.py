@@ -16,7 +16,7 @@ from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.aggregation.holding import HeldUploads
 from fedbandit.coordinator.estimates.publisher import publish_estimates
 from fedbandit.coordinator.operator_changes.change_api import build_change_reply, check_new_command
-from fedbandit.coordinator.operator_changes.changes import ChangeReply
+from fedbandit.coordinator.operator_changes.changes import ChangeReply, UpsertOffers, UpsertStores
 from fedbandit.coordinator.reporting.forwarding import ReportForwarder
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror
 from fedbandit.coordinator.serving import store_api
@@ -109,12 +109,16 @@ class Coordinator:
 
     async def submit_change(self, command: ApplyChange) -> ChangeReply:
         """Apply the change once for its ID. Raises `InputError`, `RefusedError` or `LogUnavailableError`."""
-        if command.command_id not in self.state.change_outcomes:
+        while command.command_id not in self.state.change_outcomes:
             check_new_command(self.state, command)
+            if isinstance(command.change, UpsertOffers | UpsertStores):
+                command = replace(command, checked_position=self.state.change_position)
             # A committed command that does not decode would stop every replica.
             command = decode_message(encode_message(command), ApplyChange)
             await self.group_commit.confirm_state()  # Answers the stores that waited while a large change was decoded.
             await self.group_commit.commit(command)
+            if command.checked_position in (None, self.state.change_position):
+                break
         reply = build_change_reply(self.state, command)
         return replace(reply, is_mirrored=await self._settings_mirror.wait_for_majority())
 

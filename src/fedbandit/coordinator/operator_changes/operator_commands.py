@@ -54,7 +54,7 @@ def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> Non
     """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts."""
     if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
         return
-    if has_conflict(state, command):
+    if has_conflict(state, command) or command.checked_position not in (None, state.change_position):
         return
     previous_catalogue = state.catalogue
     try:

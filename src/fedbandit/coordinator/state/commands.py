@@ -171,6 +171,8 @@ class ApplyChange(LoggedCommand, frozen=True, tag=5):
     """The last change before the operator read the state. None applies `change` at any position."""
     is_retry: bool = False
     """Whether an earlier attempt had a conflict."""
+    checked_position: ChangePosition | None = None
+    """The state in which the chain's size was checked. In any other, it has no outcome and is checked again."""
 
 
 class ReportSettings(LoggedCommand, frozen=True, tag=13):
