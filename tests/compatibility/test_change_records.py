@@ -27,7 +27,7 @@ LOWER_BUDGET = SetBudgets(("a",), 500)
 def create_format_2_records(directory, coordinator, applied_changes, cancelled_changes=()):
     path = directory / "changes.sqlite"
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
-        connection.executescript(f"CREATE TABLE {ChangeRecords.table_definition}; PRAGMA user_version = 2")
+        connection.executescript(f"CREATE TABLE {ChangeRecords.schema.first_table}; PRAGMA user_version = 2")
         for index, change in enumerate([*applied_changes, *cancelled_changes]):
             row = (coordinator.state.version.epoch, coordinator.state.change_count, msgspec.json.encode(change))
             connection.execute("INSERT INTO changes VALUES (?, ?, ?)", row)

@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from fedbandit.admin.migrations import CHANGES_SCHEMA, TOKENS_SCHEMA, Schema, migrate_schema
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReceipt
 from fedbandit.coordinator.restore.change_record import ChangeRecord
 from fedbandit.coordinator.restore.settings import Settings
@@ -24,7 +25,6 @@ from fedbandit.server.http import hash_token
 
 TOKENS_FILE_NAME = "tokens.sqlite"
 CHANGES_FILE_NAME = "changes.sqlite"
-FIRST_FORMAT_VERSION = 2
 MAX_RENEWED_COPY_BYTES = 1_000_000
 """A larger copy of the settings is not downloaded again after a change that is recorded here."""
 
@@ -37,10 +37,7 @@ class IssuedToken(NamedTuple):
 
 
 class _RecordFile:
-    format_version = FIRST_FORMAT_VERSION
-    table_definition: str
-    migration_statements: tuple[str, ...] = ()
-    """From `FIRST_FORMAT_VERSION` to `format_version`."""
+    schema: Schema
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -56,29 +53,15 @@ class _RecordFile:
         try:
             with contextlib.closing(sqlite3.connect(self.path, timeout=60)) as connection, connection:
                 connection.execute("PRAGMA synchronous = EXTRA")
-                if connection.execute("PRAGMA user_version").fetchone() != (self.format_version,):
-                    self._migrate_schema(connection)
+                if connection.execute("PRAGMA user_version").fetchone() != (self.schema.format_version,):
+                    migrate_schema(connection, self.schema, self.path)
                 yield connection
         except (sqlite3.Error, msgspec.DecodeError) as error:
             raise ConfigurationError(f"cannot use {self.path}: {error}") from error
 
-    def _migrate_schema(self, connection: sqlite3.Connection) -> None:
-        connection.execute("BEGIN IMMEDIATE")
-        (version,) = connection.execute("PRAGMA user_version").fetchone()
-        if version not in (0, FIRST_FORMAT_VERSION, self.format_version):
-            raise ConfigurationError(f"{self.path} has format version {version}; expected {self.format_version}")
-        if version == 0:
-            connection.execute(f"CREATE TABLE {self.table_definition}")
-        if version != self.format_version:
-            for statement in (*self.migration_statements, f"PRAGMA user_version = {self.format_version}"):
-                connection.execute(statement)
-        connection.commit()
-
 
 class TokenRecords(_RecordFile):
-    format_version = 3
-    table_definition = "tokens (store_id TEXT NOT NULL, token TEXT NOT NULL, privacy BLOB NOT NULL)"
-    migration_statements = ("CREATE TABLE unwritten_tokens (token TEXT PRIMARY KEY, purpose TEXT NOT NULL)",)
+    schema = TOKENS_SCHEMA
 
     def add_tokens(
         self, tokens: Collection[tuple[str, str]], privacy: PrivacyConfig, purpose: TokenPurpose | None = None
@@ -134,14 +117,7 @@ def _confirm_change(connection: sqlite3.Connection, command_id: str, receipt: Ch
 class ChangeRecords(_RecordFile):
     """Holds hashes of tokens, never tokens, so it may be copied to a replica's host."""
 
-    format_version = 3
-    table_definition = "changes (epoch INTEGER NOT NULL, change_count INTEGER NOT NULL, change BLOB NOT NULL)"
-    migration_statements = (
-        "ALTER TABLE changes ADD command_id TEXT",
-        "ALTER TABLE changes ADD time_ms INTEGER",
-        "ALTER TABLE changes ADD is_confirmed INTEGER NOT NULL DEFAULT 1",
-        "CREATE TABLE settings (epoch INTEGER PRIMARY KEY, position, change_epoch, change_number, content)",
-    )
+    schema = CHANGES_SCHEMA
 
     def add_change(self, command_id: str, position: ChangePosition, change: Change) -> None:
         """Record a change that is about to be requested, with the earliest position that it can get."""

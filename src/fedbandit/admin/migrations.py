@@ -1,0 +1,52 @@
+"""Brings the operator's SQLite files from their first format to the present one."""
+
+import sqlite3
+from pathlib import Path
+from typing import NamedTuple
+
+from fedbandit.protocol.errors import ConfigurationError
+
+FIRST_FORMAT_VERSION = 2
+
+
+class Schema(NamedTuple):
+    first_table: str
+    steps: tuple[tuple[str, ...], ...]
+    """The statements that raise the format version by one, from `FIRST_FORMAT_VERSION` on."""
+
+    @property
+    def format_version(self) -> int:
+        return FIRST_FORMAT_VERSION + len(self.steps)
+
+
+TOKENS_SCHEMA = Schema(
+    "tokens (store_id TEXT NOT NULL, token TEXT NOT NULL, privacy BLOB NOT NULL)",
+    (("CREATE TABLE unwritten_tokens (token TEXT PRIMARY KEY, purpose TEXT NOT NULL)",),),
+)
+CHANGES_SCHEMA = Schema(
+    "changes (epoch INTEGER NOT NULL, change_count INTEGER NOT NULL, change BLOB NOT NULL)",
+    (
+        (
+            "ALTER TABLE changes ADD command_id TEXT",
+            "ALTER TABLE changes ADD time_ms INTEGER",
+            "ALTER TABLE changes ADD is_confirmed INTEGER NOT NULL DEFAULT 1",
+            "CREATE TABLE settings (epoch INTEGER PRIMARY KEY, position, change_epoch, change_number, content)",
+        ),
+    ),
+)
+
+
+def migrate_schema(connection: sqlite3.Connection, schema: Schema, path: Path) -> None:
+    """Also creates the tables of an empty file."""
+    connection.execute("BEGIN IMMEDIATE")
+    (version,) = connection.execute("PRAGMA user_version").fetchone()
+    if version == 0:
+        connection.execute(f"CREATE TABLE {schema.first_table}")
+        version = FIRST_FORMAT_VERSION
+    if not FIRST_FORMAT_VERSION <= version <= schema.format_version:
+        raise ConfigurationError(f"{path} has format version {version}; expected {schema.format_version}")
+    for statements in schema.steps[version - FIRST_FORMAT_VERSION :]:
+        for statement in statements:
+            connection.execute(statement)
+    connection.execute(f"PRAGMA user_version = {schema.format_version}")
+    connection.commit()
