@@ -381,6 +381,45 @@ def test_exclusion_corrects_a_rate_or_is_reported_as_ignored(evicted_count):
     assert after.rate == (before.rate if evicted_count else pytest.approx(0.2, rel=0.15))
 
 
+@pytest.mark.parametrize(("store_id", "is_ignored"), [("5", True), ("new", False)])
+def test_final_result_ignores_only_the_exclusion_of_a_store_that_it_could_have_used(store_id, is_ignored):
+    chain = Chain(1)
+    chain.run_day()
+    chain.wait_days(70)
+    chain.enrol_stores(["new"], "city")
+    chain.apply_change(changes.SetExcluded(store_id, True))
+    chain.run_estimator()
+    assert chain.get_estimates(campaign=1)["tea"].ignores_exclusions == is_ignored
+
+
+def test_late_rows_of_a_store_that_has_moved_to_a_new_segment_are_counted():
+    chain = Chain(1)
+    chain.add_rows(0, {"tea": 0.2}, range(3, STORE_COUNT))
+    chain.advance_time(2 * DAY_S)
+    chain.apply_change(changes.UpsertStores((changes.Enrolment("a", "port", None, None),)))
+    chain.add_rows(0, {"tea": 0.2}, range(3))
+    chain.run_estimator()
+    estimate = chain.get_estimates(campaign=1)["tea"]
+    assert (estimate.increment_count, estimate.decision_count) == (STORE_COUNT, 100 * STORE_COUNT)
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_rows_whose_plan_outlasted_the_offer_count_for_its_last_served_time(is_resumed):
+    """A row is dated at the middle of its whole plan, which goes on with the other offers."""
+    chain = Chain(3)
+    chain.advance_time(11.5 * 3_600)
+    chain.apply_change(changes.UpdateOffers(("tea",), is_paused=True))
+    chain.advance_time(DAY_S)
+    chain.add_rows(0, RATES)
+    chain.apply_change(changes.UpdateOffers(("tea",), is_paused=not is_resumed))
+    chain.advance_time(DAY_S / 2)
+    if is_resumed:
+        chain.add_rows(1, {"tea": 0.05})
+    chain.run_estimator()
+    estimate = chain.get_estimates(end_s=get_day_start_s(1))["tea"]
+    assert estimate.increment_count == 34 and estimate.rate == pytest.approx(RATES["tea"], rel=0.15)
+
+
 @pytest.mark.parametrize("delay_s", [0, 3_600])
 def test_copy_of_the_settings_restores_the_results_that_a_backup_lacks(delay_s):
     chain = Chain(3)

@@ -126,8 +126,8 @@ def select_periods(results: Results, query: ResultsQuery) -> list[Period]:
 
 def rank_periods(source: ReportSource, periods: Sequence[Period], query: ResultsQuery) -> Rankings:
     """An offer that was paused for longer than it was served keeps its rates, but has no rank."""
-    checksum, span_s = source.results.exclusion_checksum, _get_span_s(query)
-    table = combine_periods(periods, query.segment, checksum, source.max_read_count, span_s=span_s)
+    exclusions, span_s = source.results.exclusions, _get_span_s(query)
+    table = combine_periods(periods, query.segment, exclusions, source.max_read_count, span_s=span_s)
     return Rankings(table, table.offers["served_s"] >= table.offers["paused_s"], periods)
 
 
@@ -150,7 +150,7 @@ def build_rankings(source: ReportSource, query: ResultsQuery) -> Rankings:
     recorded = combine_periods(
         results.periods if other_ids else (),
         query.segment,
-        results.exclusion_checksum,
+        results.exclusions,
         source.max_read_count,
         other_ids,
     )

@@ -3,7 +3,6 @@
 Invariant: after each update, the copy has the bytes that the state had when the update was built.
 """
 
-import zlib
 from typing import NamedTuple
 
 import msgspec
@@ -41,8 +40,8 @@ class StoredRows(NamedTuple):
     present_segments: IndexArray
     """The index of the present segment of each row's owner, or -1."""
     segment_names: list[str]
-    exclusion_checksum: int
-    """Of the indexes of all excluded stores."""
+    exclusions: bytes
+    """The indexes of all excluded stores, ascending, as little-endian int32."""
 
 
 class EvidenceSender:
@@ -97,8 +96,8 @@ class EvidenceCopy:
         by_owner = np.append(by_store, NO_SEGMENT)[np.minimum(rows["owner_index"], len(by_store))]
         segment_indexes = np.append(np.flatnonzero(np.array(update.active_by_segment) != NO_SEGMENT), -1)
         is_included = (rows["store_index"] < 0) | (by_owner != NO_SEGMENT)
-        checksum = zlib.crc32(np.flatnonzero(by_store == NO_SEGMENT).tobytes())
-        return StoredRows(rows, is_included, segment_indexes[by_owner], update.segment_names, checksum)
+        exclusions = np.flatnonzero(by_store == NO_SEGMENT).astype("<i4").tobytes()
+        return StoredRows(rows, is_included, segment_indexes[by_owner], update.segment_names, exclusions)
 
 
 def convert_rows(rows: NDArray[np.void]) -> EvidenceTable:

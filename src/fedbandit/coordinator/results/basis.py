@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.coordinator.estimates.evidence_copy import StoredRows
 from fedbandit.learning.arrays import BoolArray, IntArray
 
 BASIS_DTYPE = np.dtype(
@@ -20,41 +21,59 @@ BASIS_DTYPE = np.dtype(
         ("stored_count", "<i4"),  # Its rows, with those of excluded stores.
         ("excluded_checksum", "<u4"),  # Of the owners of its excluded rows.
         ("exclusion_checksum", "<u4"),  # Of all excluded stores, when the rates last reflected them.
+        ("owner_count", "<i4"),  # No store from this index on had a row then.
+        ("owner_checksum", "<u4"),  # Of the excluded stores below that index, then.
     ]
 )
+MAX_OWNER_COUNT = 2**31 - 1
 _GROWING_FIELDS = ("last_seal_ms", "row_count", "period_row_count")
-_TIME_BITS = 44
+TIME_BITS = 44
 """A key is an offer's index above a time in milliseconds, which fits until the year 2527."""
-_MAX_TIME_MS = 2**_TIME_BITS - 1
+_MAX_TIME_MS = 2**TIME_BITS - 1
+
+
+def compute_exclusion_checksums(exclusions: bytes, owner_counts: IntArray) -> IntArray:
+    """Return for each of `owner_counts` the checksum of the lower indexes in `StoredRows.exclusions`."""
+    indexes = np.frombuffer(exclusions, "<i4")
+    checksums: IntArray = np.append(0, np.cumsum(_hash_owners(indexes))) & 0xFFFF_FFFF
+    return checksums[np.searchsorted(indexes, owner_counts)]
+
+
+def _hash_owners(indexes: IntArray) -> IntArray:
+    return (indexes.astype(np.int64) + 2) ** 2 * 0x9E3779B1 >> 8
 
 
 class RowIndex:
     """Answers `describe_rows` in time that does not grow with the rows."""
 
-    def __init__(self, rows: NDArray[np.void], is_included: BoolArray, exclusion_checksum: int, time_ms: int) -> None:
-        """`rows` has `EVIDENCE_ROW_DTYPE`, and `time_ms` is the present."""
+    def __init__(self, stored: StoredRows, uploaded_times_ms: IntArray, time_ms: int) -> None:
+        """`uploaded_times_ms` has the rows' times before `ServedTimes.move_rows`, and `time_ms` is the present."""
+        rows, is_included = stored.rows, stored.is_included
         self._numbers, offers = np.unique(rows["offer_number"], return_inverse=True)
         times_ms = np.minimum(rows["time_ms"], _MAX_TIME_MS)
         seals_ms = np.clip(times_ms + 1000 * rows["wait_s"].astype(float), 0, min(time_ms, _MAX_TIME_MS))
         seals_ms = np.where(seals_ms < time_ms, seals_ms, 0).astype(np.int64)  # A limited time would grow by itself.
-        order = np.argsort(offers << _TIME_BITS | times_ms)
-        prefixes, is_kept = offers[order] << _TIME_BITS, is_included[order]
+        order = np.argsort(offers << TIME_BITS | times_ms)
+        prefixes, is_kept = offers[order] << TIME_BITS, is_included[order]
         self._keys = prefixes | times_ms[order]
         self._last_seals_ms = np.append(0, np.maximum.accumulate(prefixes | seals_ms[order] * is_kept) & _MAX_TIME_MS)
         self._row_counts = np.append(0, np.cumsum(is_kept))
-        owner_hashes = (rows["owner_index"][order].astype(np.int64) + 2) ** 2 * 0x9E3779B1 >> 8
-        self._excluded_checksums = np.append(0, np.cumsum(owner_hashes * ~is_kept))
-        self._included_times_ms = np.sort(times_ms[is_included])
-        self._exclusion_checksum = exclusion_checksum
+        owners = rows["owner_index"][order].astype(np.int64)
+        self._owner_counts = np.append(0, np.maximum.accumulate(prefixes | owners + 1) & _MAX_TIME_MS)
+        self._excluded_checksums = np.append(0, np.cumsum(_hash_owners(owners) * ~is_kept))
+        self._included_times_ms = np.sort(uploaded_times_ms[is_included])
+        self._exclusions = stored.exclusions
 
     def describe_rows(self, offer_numbers: IntArray, start_ms: int, ends_ms: IntArray) -> NDArray[np.void]:
         """Return the basis of each offer in the period from `start_ms`. A number can be unknown."""
-        prefixes = np.searchsorted(self._numbers, offer_numbers) << _TIME_BITS
+        prefixes = np.searchsorted(self._numbers, offer_numbers) << TIME_BITS
         first = np.searchsorted(self._keys, prefixes)
         last = np.searchsorted(self._keys, prefixes | np.minimum(ends_ms, _MAX_TIME_MS), "right")
         last = np.where(np.isin(offer_numbers, self._numbers), last, first)
         basis, times_ms = np.zeros(len(offer_numbers), BASIS_DTYPE), self._included_times_ms
-        basis["end_ms"], basis["exclusion_checksum"] = ends_ms, self._exclusion_checksum
+        basis["end_ms"], basis["owner_count"] = ends_ms, np.where(last > first, self._owner_counts[last], 0)
+        checksums = compute_exclusion_checksums(self._exclusions, np.append(basis["owner_count"], MAX_OWNER_COUNT))
+        basis["owner_checksum"], basis["exclusion_checksum"] = checksums[:-1], checksums[-1]
         basis["last_seal_ms"] = np.where(last > first, self._last_seals_ms[last], 0)
         basis["row_count"], basis["stored_count"] = self._row_counts[last] - self._row_counts[first], last - first
         counts = np.searchsorted(times_ms, ends_ms, "right") - np.searchsorted(times_ms, start_ms)
@@ -93,6 +112,6 @@ def compare_bases(recorded: NDArray[np.void], current: NDArray[np.void]) -> Comp
     kept_basis = recorded.copy()
     for name in _GROWING_FIELDS:
         kept_basis[name] = np.maximum(recorded[name], current[name])
-    for name in ("excluded_checksum", "exclusion_checksum"):
+    for name in ("excluded_checksum", "exclusion_checksum", "owner_count", "owner_checksum"):
         kept_basis[name] = np.where(has_lost_rows, recorded[name], current[name])
     return Comparison(is_replaced, has_late_rows & ~is_replaced, kept_basis)

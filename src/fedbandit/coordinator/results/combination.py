@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable, Sequence
 import numpy as np
 
 from fedbandit.coordinator.results import tables
-from fedbandit.coordinator.results.basis import BASIS_DTYPE
+from fedbandit.coordinator.results.basis import BASIS_DTYPE, compute_exclusion_checksums
 from fedbandit.coordinator.results.evaluation import divide_rate_sums, weigh_rates
 from fedbandit.coordinator.results.records import Estimates, Period
 from fedbandit.coordinator.results.tables import CHAIN, HAS_EVIDENCE, LOG_SD, RATE, SERVED_SHARE, Table
@@ -46,7 +46,7 @@ def sum_gains(periods: Iterable[Period]) -> tuple[dict[str, int], dict[str, Floa
 def combine_periods(
     periods: Sequence[Period],
     segment: str | None,
-    exclusion_checksum: int,
+    exclusions: bytes,
     max_read_count: float,
     offer_ids: Collection[str] | None = None,
     span_s: tuple[float, float] = (0.0, np.inf),
@@ -61,7 +61,7 @@ def combine_periods(
     store_counts = {name: count for name, count in store_counts.items() if segment is None or name in (CHAIN, segment)}
     records = tuple((each.estimates, each.basis) for each in periods if each.estimates and each.estimates.offers)
     ids = None if offer_ids is None else frozenset(offer_ids)
-    table = _combine_records(records, tuple(store_counts), exclusion_checksum, max_read_count, ids, span_s)
+    table = _combine_records(records, tuple(store_counts), exclusions, max_read_count, ids, span_s)
     scope_gains = np.array([gains[name] for name in store_counts])
     return dataclasses.replace(table, store_counts=store_counts, gains=scope_gains)
 
@@ -70,7 +70,7 @@ def combine_periods(
 def _combine_records(
     records: tuple[tuple[Estimates, bytes], ...],
     scope_names: tuple[str, ...],
-    exclusion_checksum: int,
+    exclusions: bytes,
     max_read_count: float,
     offer_ids: frozenset[str] | None,
     span_s: tuple[float, float],
@@ -94,7 +94,7 @@ def _combine_records(
     sums = _Sums(list(names), scope_names)
     for estimates, basis, is_in_span in selected:
         rows = np.frombuffer(basis, BASIS_DTYPE)
-        ignores_exclusions = (rows["stored_count"] > 0) & (rows["exclusion_checksum"] != exclusion_checksum)
+        ignores_exclusions = rows["owner_checksum"] != compute_exclusion_checksums(exclusions, rows["owner_count"])
         sums.add_table(tables.decode_table(estimates, segment), is_in_span, ignores_exclusions)
     return sums.build_table(list(names.values()))
 

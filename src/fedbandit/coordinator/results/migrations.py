@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.estimates.evidence_copy import StoredRows
 from fedbandit.coordinator.results import evaluation, tables
-from fedbandit.coordinator.results.basis import RowIndex
+from fedbandit.coordinator.results.basis import MAX_OWNER_COUNT, RowIndex
 from fedbandit.coordinator.results.inputs import ResultsInput
 from fedbandit.coordinator.results.periods import create_period, create_run, decode_runs, list_runs, list_served_ends
 from fedbandit.coordinator.results.records import Results, Run
@@ -36,7 +36,7 @@ def migrate_results(job: ResultsInput, catalogue: Catalogue, numbers: Mapping[st
         return Results(job.time_ms, migrated_points=points)
     runs, ends_ms = decode_runs(period.runs), list_served_ends(period)
     table = evaluation.create_table(runs, job.store_counts)
-    basis = RowIndex(rows.rows, rows.is_included, rows.exclusion_checksum, job.time_ms).describe_rows(
+    basis = RowIndex(rows, rows.rows["time_ms"], job.time_ms).describe_rows(
         np.array([numbers[offer_id] for offer_id in ends_ms]), period.start_ms, np.array(list(ends_ms.values()))
     )
     scope_indexes = {name: index for index, name in enumerate(table.store_counts)}
@@ -45,7 +45,9 @@ def migrate_results(job: ResultsInput, catalogue: Catalogue, numbers: Mapping[st
         summary = summaries.get(offer_id, OfferSummary())
         _write_summary(summary, table, index, scopes)
         stored_count = summary.basis.row_count + summary.basis.excluded_row_count
-        basis["stored_count"][index] = max(basis["stored_count"][index], stored_count)
+        if stored_count > basis["stored_count"][index]:  # Any store may have owned the evicted rows.
+            basis["stored_count"][index], basis["owner_count"][index] = stored_count, MAX_OWNER_COUNT
+            basis["owner_checksum"][index] = basis["exclusion_checksum"][index]
         if summary.evidence_time_ms is None or ends_ms[offer_id] == job.time_ms:
             basis["end_ms"][index] = 0
     evaluation.fill_chain_cells(table)

@@ -101,7 +101,7 @@ def apply_update(results: Results, update: ResultsUpdate, time_ms: int) -> Resul
     return replace(
         results,
         periods=_apply_retention(periods),
-        exclusion_checksum=update.exclusion_checksum,
+        exclusions=update.exclusions,
         has_backlog=update.has_backlog,
     )
 

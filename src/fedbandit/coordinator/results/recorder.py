@@ -15,6 +15,7 @@ from fedbandit.coordinator.results import evaluation, tables
 from fedbandit.coordinator.results.basis import BASIS_DTYPE, RowIndex, compare_bases
 from fedbandit.coordinator.results.inputs import ResultsInput
 from fedbandit.coordinator.results.migrations import migrate_results
+from fedbandit.coordinator.results.overhangs import ServedTimes
 from fedbandit.coordinator.results.periods import DAY_MS, create_run, decode_runs, extend_results, list_served_ends
 from fedbandit.coordinator.results.records import Estimates, Period, PeriodUpdate, Results, ResultsUpdate
 from fedbandit.coordinator.results.tables import HAS_EVIDENCE, LOG_SD, LOWER, UPPER, Table
@@ -46,6 +47,7 @@ class ResultRecorder:
         self._offer_numbers: Mapping[str, int] = {}
         self._served_ends: dict[bytes, dict[str, int]] = {}
         """The cache of `list_served_ends`."""
+        self._served_times = ServedTimes()
         self._estimated_ids: dict[Estimates, list[str]] = {}
         """The offers of each period's estimates."""
         self._next_start_ms = 0
@@ -64,7 +66,7 @@ class ResultRecorder:
         known = self._periods | {each.start_ms: each for each in job.changed_periods}
         self._periods = {start_ms: known[start_ms] for start_ms in job.open_starts_ms}
         self._offer_numbers = self._offer_numbers if job.offer_numbers is None else job.offer_numbers
-        update = ResultsUpdate(exclusion_checksum=rows.exclusion_checksum)
+        update = ResultsUpdate(exclusions=rows.exclusions)
         if latest is not None:
             table = _build_latest_table(latest, chain)
             offer_ids = tuple(table.offer_ids[index] for index in np.flatnonzero(table.has_evidence))
@@ -90,13 +92,19 @@ class ResultRecorder:
             if (each := period.estimates) is not None
         }
         updates: list[PeriodUpdate] = []
+        self._served_times.update_periods(periods, self._offer_numbers)
         index = None
         for period in sorted(periods, key=lambda each: (each.start_ms > self._next_start_ms, -each.start_ms)):
             now_s, start_s = time.monotonic(), time.process_time()
             if self._bucket_full_s > now_s + BURST_S / MAX_DUTY_CYCLE:
                 self._next_start_ms = period.start_ms
                 return tuple(updates), True
-            index = index or RowIndex(rows.rows, rows.is_included, rows.exclusion_checksum, time_ms)
+            if index is None:
+                uploaded_times_ms, rows = (
+                    rows.rows["time_ms"],
+                    rows._replace(rows=self._served_times.move_rows(rows.rows)),
+                )
+                index = RowIndex(rows, uploaded_times_ms, time_ms)
             try:
                 if (update := self._update_period(period, index, rows, chain, time_ms)) is None:
                     continue
@@ -167,8 +175,8 @@ def estimate_period(period: Period, numbers: IntArray, rows: StoredRows, chain: 
     )
     spans_s = np.column_stack([table.offers[name][indexes] for name in ("first_served_s", "last_served_s")])
     _write_summary(summarize_past_rates(convert_rows(selected), past_chain, spans_s), table, indexes)
-    _count_rows(selected, table, indexes, numbers[indexes], period.start_ms)
     evaluation.fill_chain_cells(table)
+    _count_rows(selected, table, indexes, numbers[indexes], period.start_ms)
     return table
 
 
@@ -197,14 +205,18 @@ def _write_summary(summary: RateSummary, table: Table, indexes: IndexArray) -> N
 
 
 def _count_rows(rows: NDArray[np.void], table: Table, indexes: IndexArray, numbers: IntArray, start_ms: int) -> None:
-    """Count the rows of the period by segment. `numbers` is ascending, and has the number at each of `indexes`."""
-    shape, positions = table.cells[0, 1:].shape, np.searchsorted(numbers[:-1], rows["offer_number"])
+    """Count the rows of the period by segment. `numbers` is ascending, and has the number at each of `indexes`.
+
+    A row whose segment the period lacks counts only chain-wide.
+    """
+    shape, positions = table.cells[0].shape, np.searchsorted(numbers[:-1], rows["offer_number"])
     offers, times_ms = indexes[positions], rows["time_ms"]
-    is_counted = (numbers[positions] == rows["offer_number"]) & (rows["segment_index"] < shape[0])
+    is_counted = numbers[positions] == rows["offer_number"]
     is_counted &= (start_ms <= times_ms) & (times_ms / 1000 <= table.offers["last_served_s"][offers])
     cells = (rows["segment_index"].astype(np.intp) * shape[1] + offers)[is_counted]
-    table.cells[tables.INCREMENT_COUNT, 1:] = sum_by_index(cells, np.ones(len(cells)), *shape)
-    table.cells[tables.DECISION_COUNT, 1:] = sum_by_index(cells, rows["decision_count"][is_counted], *shape)
+    for field, weights in (tables.INCREMENT_COUNT, is_counted), (tables.DECISION_COUNT, rows["decision_count"]):
+        counts = sum_by_index(cells, weights[is_counted].astype(float), *shape)
+        table.cells[field, 0], table.cells[field, 1:] = counts.sum(axis=0), counts[:-1]
 
 
 def _measure_intervals(table: Table) -> NDArray[np.float64]:

@@ -57,8 +57,8 @@ class Results(msgspec.Struct, frozen=True):
     """The rates of the last published model."""
     estimated_offer_ids: tuple[str, ...] = ()
     """The offers that have evidence in `latest`."""
-    exclusion_checksum: int = 0
-    """Of the stores that the estimator's last run excluded."""
+    exclusions: bytes = b""
+    """`StoredRows.exclusions` of the estimator's last run."""
     has_backlog: bool = False
     """Whether that run left a period outdated."""
     inherited_ms: int = 0
@@ -83,6 +83,6 @@ class ResultsUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     latest: Estimates | None = None
     """None keeps `Results.latest` and `Results.estimated_offer_ids`."""
     estimated_offer_ids: tuple[str, ...] = ()
-    exclusion_checksum: int = 0
+    exclusions: bytes = b""
     has_backlog: bool = False
     migrated: Results | None = None
