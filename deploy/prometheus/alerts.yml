@@ -33,6 +33,20 @@ groups:
           summary: >-
             More than 5% of the requests are refused as overloaded or unavailable.
             Run `fedbandit status`, and check the replicas' CPU load and disk latency.
+  # The replicas report the gateways, so those are not scraped.
+  - name: fedbandit-gateways
+    rules:
+      - alert: FedbanditGatewayDown
+        expr: sum by (gateway) (fedbandit_gateway_workers) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.gateway }} is connected to no replica, so its stores use others. Read its log."
+      - alert: FedbanditGatewayCertificateExpiring
+        expr: min by (gateway) (fedbandit_gateway_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of {{ $labels.gateway }} expires within 30 days. Run `fedbandit certificates renew`.
   - name: fedbandit-chain
     rules:
       - alert: FedbanditEstimatesStale

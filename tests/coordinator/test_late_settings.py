@@ -9,6 +9,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
 from fedbandit.coordinator.state.commands import ReportSettings, Tick
+from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
@@ -192,3 +193,23 @@ def test_copy_recovers_the_times_by_which_the_estimator_weighs_evidence(is_late)
     record_contact("a")
     coordinator.apply(report)
     assert describe_history(coordinator.state) == expected
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_gateways_and_addresses_are_those_of_all_changes_without_a_restore(seed):
+    def draw_gateway_change():
+        gateway = Gateway(f"https://host-{source.randrange(9)}", source.randbytes(32))
+        named_changes = [changes.SetGateway(source.choice("abc"), each) for each in (gateway, None)]
+        return source.choice([*named_changes, *named_changes, changes.SetStoreUrls((gateway.url,))])
+
+    source, coordinator, reference = random.Random(seed), InMemoryCoordinator(), InMemoryCoordinator()
+    drawn = [draw_gateway_change() for _ in range(12)]
+    for index, change in enumerate(drawn[:8]):
+        if index == 4:
+            backup = coordinator.create_backup()
+        coordinator.apply_change(change)
+    coordinator.apply(restore_with_late_copy(coordinator, backup, drawn[8:]))
+    for change in drawn:
+        reference.apply_change(change)
+    state, expected = coordinator.state, reference.state
+    assert (state.gateways, state.store_urls) == (expected.gateways, expected.store_urls)

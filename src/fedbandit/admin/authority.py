@@ -1,4 +1,4 @@
-"""Renews the replicas' certificates, and rotates the authority that signs them.
+"""Renews the certificates of replicas and gateways, and rotates the authority that signs them.
 
 Invariant: a replica's certificate verifies against every authority that a store.toml has ever named. Each authority
 signs its successor, and the replicas send those cross certificates after their own.
@@ -23,6 +23,7 @@ from fedbandit.server.deployment import (
     find_replica_configs,
     issue_certificates,
 )
+from fedbandit.server.gateway.config import find_gateway_configs, load_gateway_config
 
 CROSS_CERTIFICATE_FILE_NAME = "ca-chain.crt"
 
@@ -50,6 +51,14 @@ class Authority:
         certificates.write_bundle(Path(config.replication.ca_path), certificates.read_bundle(self._bundle_path))
         issue_certificates(self._credential, config, self._read_chain(), self._directory.read_public_names())
 
+    def issue_gateway_certificate(self, gateway_config_path: Path) -> None:
+        """It is only a server's, so it does not admit the gateway to the log."""
+        config = load_gateway_config(gateway_config_path)
+        certificates.write_bundle(Path(config.ca_path), certificates.read_bundle(self._bundle_path))
+        hosts = [config.host, *self._directory.read_public_names()]
+        server = certificates.issue_server_certificate(self._credential, config.name, hosts)
+        server.save(Path(config.certificate_path), Path(config.key_path), self._read_chain())
+
     @property
     def starts_late(self) -> bool:
         """Whether a host with a slow clock can reject the authority, as it can one of release 0.1.0."""
@@ -62,6 +71,8 @@ class Authority:
             certificates.write_bundle(self._bundle_path, [self._credential.certificate, *others])
         for path in find_replica_configs(self._directory.path):
             self.issue_certificates(path)
+        for path in find_gateway_configs(self._directory.path):
+            self.issue_gateway_certificate(path)
         self._directory.update_admin_config(ca_certificate=self._bundle_path.read_text())
 
     def rotate_authority(self) -> None:

@@ -2,12 +2,15 @@
 
 import functools
 import time
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from fedbandit.admin.client import RETRY_DELAY_S, ConfigT, ServiceClient, UnavailableError, decode_body
 from fedbandit.protocol.refusals import RefusedError
-from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus
+from fedbandit.server.replica_status import REPLICA_PATH, GatewayLinks, ReplicaStatus
 from fedbandit.server.routes import HEALTH_PATH, READY_PATH
 
 PROBE_TIMEOUT_S = 5.0
@@ -33,13 +36,32 @@ def probe_replicas(client: ServiceClient[ConfigT]) -> list[ReplicaReport]:
 
 
 def wait_for_replicas(client: ServiceClient[ConfigT], timeout_s: float) -> list[ReplicaReport]:
-    """Return the reports as soon as every replica is available, or else after `timeout_s`."""
+    """Return the reports as soon as every replica is available and every gateway connected, or after `timeout_s`."""
     deadline_s = time.monotonic() + timeout_s
     reports = probe_replicas(client)
-    while not all(report.is_available for report in reports) and time.monotonic() < deadline_s:
+    while is_degraded(reports) and time.monotonic() < deadline_s:
         time.sleep(RETRY_DELAY_S)
         reports = probe_replicas(client)
     return reports
+
+
+def is_degraded(reports: Sequence[ReplicaReport]) -> bool:
+    is_connected = all(gateway.worker_count for gateway in combine_gateways(reports))
+    return not (is_connected and all(report.is_available for report in reports))
+
+
+def combine_gateways(reports: Sequence[ReplicaReport], urls: Mapping[str, str] | None = None) -> list[GatewayLinks]:
+    """Sum each gateway's links to all replicas. `urls` has the gateways by name; by default, the newest replica's."""
+    statuses = [report.status for report in reports if report.status is not None and report.is_available]
+    if urls is None:
+        newest = max(statuses, key=lambda status: (status.epoch or 0, status.position), default=None)
+        urls = {} if newest is None else {each.name: each.url for each in newest.gateways}
+    gateways = {name: GatewayLinks(name, url) for name, url in sorted(urls.items())}
+    for links in (each for status in statuses for each in status.gateways):
+        if links.worker_count and (total := gateways.get(links.name)) is not None:
+            worker_count, held_count = total.worker_count + links.worker_count, total.held_count + links.held_count
+            gateways[links.name] = replace(links, worker_count=worker_count, held_count=held_count)
+    return list(gateways.values())
 
 
 def _probe_replica(client: ServiceClient[ConfigT], url: str) -> ReplicaReport:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedbandit.admin.authority import Authority
 from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
+from fedbandit.admin.gateways import assign_gateway_ports, update_replica_addresses
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.configuration import ALL_INTERFACES, Member, choose_listen_address
@@ -99,7 +100,7 @@ def _relocate_config(config: ReplicaConfig, name: str, host: str, port: int) -> 
     listen_ports = dict.fromkeys(("listen_peer_port", "listen_control_port"))
     replication = replace(config.replication, name=name, members=members, listen_host=listen_host, **listen_ports)
     listen_address = _keep_wildcard(config.listen_address, config.host, host) or choose_listen_address(host)
-    return replace(config, listen_address=listen_address, port=port, replication=replication)
+    return replace(config, listen_address=listen_address, port=port, gateway_port=None, replication=replication)
 
 
 def _keep_wildcard(address: str | None, old_host: str, new_host: str) -> str | None:
@@ -123,9 +124,12 @@ def _join_members(configs: Configs) -> Configs:
 
 def _write_configs(directory: DeploymentDirectory, configs: Configs, new_paths: Sequence[Path]) -> None:
     authority = Authority(directory)
+    if any(config.gateway_port for config in configs.values()):
+        configs = dict(zip(configs, assign_gateway_ports(list(configs.values())), strict=True))
     for path, config in configs.items():
         path.parent.mkdir(exist_ok=True)
         write_atomically(path, msgspec.toml.encode(config))
         if path in new_paths:
             authority.issue_certificates(path)
     directory.update_admin_config(replica_urls=tuple(config.url for config in configs.values()))
+    update_replica_addresses(directory)

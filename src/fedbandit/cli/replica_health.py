@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import click
 
-from fedbandit.admin.health import ReplicaReport
+from fedbandit.admin.health import ReplicaReport, is_degraded
 from fedbandit.cli.output import print_table
 from fedbandit.coordinator.admin.formatting import format_minute
 
@@ -26,7 +26,7 @@ def print_replicas(reports: Sequence[ReplicaReport]) -> None:
 
 
 def exit_if_degraded(reports: Sequence[ReplicaReport]) -> None:
-    if not all(report.is_available for report in reports):
+    if is_degraded(reports):
         raise click.exceptions.Exit(DEGRADED_EXIT_CODE)
 
 

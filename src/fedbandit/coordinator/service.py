@@ -21,6 +21,7 @@ from fedbandit.coordinator.reporting.forwarding import ReportForwarder
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror
 from fedbandit.coordinator.serving import store_api
 from fedbandit.coordinator.serving.clock_reporter import ClockReporter
+from fedbandit.coordinator.serving.gateway_links import GatewayLinkTable
 from fedbandit.coordinator.serving.held_downloads import HoldReporter, issue_ticket
 from fedbandit.coordinator.serving.store_api import (
     StoreRequest,
@@ -39,6 +40,7 @@ from fedbandit.protocol.messages import PENDING_HOLD_S
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.gateway.messages import LinkCheck
 from fedbandit.server.hold_messages import HoldQuery
 from fedbandit.server.http import HELD_RESPONSE, Respond, Response, encode_refusal
 from fedbandit.server.replica_status import ReplicaStatus, StatusReporter
@@ -51,7 +53,7 @@ ROLLBACK_RETRY_AFTER_S = 5.0
 
 class Coordinator:
     parsers_name = f"{store_api.__name__}:PARSERS"
-    request_type: Any = StoreRequest | HoldQuery
+    request_type: Any = StoreRequest | HoldQuery | LinkCheck
 
     def __init__(
         self, config: ReplicaConfig, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, routes: Routes[Any]
@@ -67,7 +69,10 @@ class Coordinator:
         self._machine = group_commit.replicated.machine
         self._witness_key = derive_witness_key(config.replication.cluster_id)
         self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
-        self._hold_reporter = HoldReporter(group_commit, self._find_refusal, self._witness_key)
+        self._gateway_links = GatewayLinkTable(self.response_counts)
+        self._hold_reporter = HoldReporter(
+            group_commit, self._find_refusal, self._witness_key, self._record_confirmations
+        )
         self._clock_reporter = ClockReporter(
             group_commit, clock, config.name, len(config.replication.members), config.max_downtime_days
         )
@@ -89,6 +94,7 @@ class Coordinator:
     def build_status(self) -> ReplicaStatus:
         status = self._status_reporter.build_status(self, self.state.version.epoch)
         status = replace(status, detail=describe_rollback(self.state) or status.detail)
+        status = replace(status, gateways=self._gateway_links.describe_gateways(self.state.gateways))
         is_replaying = self.config.aggregator is not None and self.state.is_replaying_batches
         return replace(status, settings_error=self._settings_mirror.error, is_replaying_batches=is_replaying)
 
@@ -122,7 +128,10 @@ class Coordinator:
         reply = build_change_reply(self.state, command)
         return replace(reply, is_mirrored=await self._settings_mirror.wait_for_majority())
 
-    def handle_request(self, request: StoreRequest | HoldQuery, respond: Respond) -> None:
+    def handle_request(self, request: StoreRequest | HoldQuery | LinkCheck, respond: Respond) -> None:
+        if type(request) is LinkCheck:
+            respond(self._gateway_links.answer_check(request, self.state.gateways if self.is_ready else None))
+            return
         if not self.is_ready:
             respond(self._build_unavailable_response())
             return
@@ -167,6 +176,10 @@ class Coordinator:
         if self.group_commit.has_state and (message := describe_rollback(self._machine.state)):
             return encode_refusal(Refusal(RefusalCode.UNAVAILABLE, message, ROLLBACK_RETRY_AFTER_S))
         return store_api.UNAVAILABLE_RESPONSE
+
+    def _record_confirmations(self, catalogue_tags: dict[str, bytes]) -> None:
+        self._clock_reporter.catalogue_tags.update(catalogue_tags)
+        self._clock_reporter.contacted_store_ids.update(catalogue_tags)
 
     def _record_store_report(self, request: StoreRequest, *, is_served: bool) -> None:
         """A reply can be lost, so only the store's next request confirms the catalogue in it."""

@@ -97,6 +97,8 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether the store lacks the catalogue of `version` even with `patch_part`."""
     lacks_estimates: bool = False
     """Likewise. A view that lacks a section only withholds offers."""
+    store_urls: bytes | None = None
+    """An encoded list of the URLs that the store should try before those of its store.toml, or empty."""
 
     @property
     def has_sections(self) -> bool:
@@ -127,10 +129,16 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of the newest reply that was for this store alone."""
     notice_witness: Witness | None = None
     """Of a notice since then."""
+    urls_tag: Tag | None = None
+    """Of its `store_urls`, and empty if those are. None if it takes no URLs."""
 
 
 def compute_tag(encoded_section: bytes) -> bytes:
     return hashlib.blake2b(encoded_section, digest_size=12).digest()
+
+
+def compute_urls_tag(store_urls: bytes) -> bytes:
+    return store_urls and compute_tag(store_urls)
 
 
 def compute_checksum(rows: Iterable[TotalsRow]) -> Checksum:

@@ -1,4 +1,4 @@
-"""Batches of messages over a Unix socket between two processes of one replica."""
+"""Batches of messages between two processes of one replica, or between a gateway and a replica."""
 
 import asyncio
 import socket
@@ -7,13 +7,26 @@ from typing import Any, cast
 
 import msgspec
 
+from fedbandit.protocol.errors import ProtocolError
+
 _LENGTH_BYTES = 4
+_MAX_FRAME_BYTES = 2**32 - 1
 
 
 class Channel(asyncio.Protocol):
     """Each frame is a length and a MessagePack array. It holds the messages of one event loop iteration."""
 
-    def __init__(self, message_type: Any, on_message: Callable[[Any], None]) -> None:
+    def __init__(
+        self,
+        message_type: Any,
+        on_message: Callable[[Any], None],
+        *,
+        max_received_bytes: int = _MAX_FRAME_BYTES,
+        max_sent_bytes: int = _MAX_FRAME_BYTES,
+    ) -> None:
+        """`data_received` raises `ProtocolError` at the start of a frame above `max_received_bytes`."""
+        self.max_received_bytes = max_received_bytes
+        self._max_sent_bytes = max_sent_bytes
         self.closed = asyncio.Event()
         self._decode = msgspec.msgpack.Decoder(list[message_type]).decode
         self._encode = msgspec.msgpack.Encoder().encode
@@ -45,6 +58,8 @@ class Channel(asyncio.Protocol):
         received += data
         while len(received) >= _LENGTH_BYTES:
             end = _LENGTH_BYTES + int.from_bytes(received[:_LENGTH_BYTES])
+            if end > _LENGTH_BYTES + self.max_received_bytes:
+                raise ProtocolError(f"it has {end - _LENGTH_BYTES} bytes, and the limit is {self.max_received_bytes}")
             if end > len(received):
                 return
             messages = self._decode(memoryview(received)[_LENGTH_BYTES:end])
@@ -55,5 +70,11 @@ class Channel(asyncio.Protocol):
     def _flush(self) -> None:
         messages, self._unsent = self._unsent, []
         if not self._transport.is_closing():
-            frame = self._encode(messages)
+            self._write_frames(messages)
+
+    def _write_frames(self, messages: list[object]) -> None:
+        if len(frame := self._encode(messages)) > self._max_sent_bytes and len(messages) > 1:
+            self._write_frames(messages[: len(messages) // 2])
+            self._write_frames(messages[len(messages) // 2 :])
+        else:
             self._transport.writelines([len(frame).to_bytes(_LENGTH_BYTES), frame])

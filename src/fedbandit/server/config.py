@@ -35,6 +35,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     listen_address: str
     """The IP address of the HTTPS listener."""
     port: Port
+    gateway_port: Port | None = None
+    """Where it accepts gateways, on `listen_address`. A change needs no restart."""
     certificate_path: str
     key_path: str
     worker_count: Annotated[int, Meta(ge=1, le=256)] | None = None
@@ -72,6 +74,10 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     @property
     def url(self) -> str:
         return f"https://{format_address(self.host, self.port)}"
+
+    @property
+    def ca_path(self) -> str:
+        return self.replication.ca_path
 
     @property
     def clock(self) -> Clock:

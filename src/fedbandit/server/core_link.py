@@ -2,14 +2,41 @@
 
 import itertools
 import time
-from typing import Protocol
+from collections.abc import Callable
+from typing import NamedTuple, Protocol
+
+import msgspec
 
 from fedbandit.server.channel import Channel
 from fedbandit.server.http import HELD_RESPONSE, Respond, Response
-from fedbandit.server.overload import find_cpu_clock
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH, find_cpu_clock
+from fedbandit.server.shared_ranges import SharedRanges
+
+MAX_FORWARDED_HOLD_COUNT = 500
+"""For all workers together. About 10 ms of the core's time, and half of its limit while saturated."""
+
+
+class Window(NamedTuple):
+    """How many of one worker's requests may wait for the core, and how many of those may be holds."""
+
+    request_count: int
+    hold_count: int
+
+
+def divide_window(worker_count: int) -> Window:
+    return Window(-(-MAX_CORE_QUEUE_LENGTH // worker_count), -(-MAX_FORWARDED_HOLD_COUNT // worker_count))
+
+
+class Directive(msgspec.Struct, frozen=True):
+    """From a supervisor to its workers, at their start and at each change."""
+
+    gateway_port: int | None = None
+    is_draining: bool = False
 
 
 class CoreLink(Protocol):
+    window: Window
+
     def forward(self, request: object, respond: Respond) -> None:
         """Call `respond` once, later. The calls follow the order in which the core has responded."""
 
@@ -24,16 +51,20 @@ class CoreLink(Protocol):
 class LocalCoreLink:
     """To the process `core_pid`. The worker exits when `channel` closes."""
 
-    def __init__(self, core_pid: int) -> None:
-        self.channel = Channel(tuple[int, Response], self._receive_response)
+    def __init__(self, core_pid: int, worker_count: int = 1) -> None:
+        self.channel = Channel(tuple[int, Response] | Directive, self._receive_message)
+        self.window = divide_window(worker_count)
+        self.on_directive: Callable[[Directive], None] = lambda directive: None
+        self._shared_ranges = SharedRanges()
         self._core_clock = find_cpu_clock(core_pid)
         self._request_ids = itertools.count()
-        self._callbacks: dict[int, Respond] = {}
+        self._callbacks: dict[int, tuple[Respond, bool]] = {}
         self._held_ids: set[int] = set()
 
-    def forward(self, request: object, respond: Respond) -> None:
+    def forward(self, request: object, respond: Respond, *, reports_hold: bool = False) -> None:
+        """With `reports_hold`, `respond` also receives `HELD_RESPONSE`."""
         request_id = next(self._request_ids)
-        self._callbacks[request_id] = respond
+        self._callbacks[request_id] = respond, reports_hold
         self.channel.send((request_id, request))
 
     def get_queue_length(self) -> int:
@@ -48,10 +79,16 @@ class LocalCoreLink:
         except OSError:  # The core has exited, and this worker is about to.
             return 0.0
 
-    def _receive_response(self, message: tuple[int, Response]) -> None:
+    def _receive_message(self, message: tuple[int, Response] | Directive) -> None:
+        if not isinstance(message, tuple):
+            self.on_directive(message)
+            return
         request_id, response = message
         if response.status == HELD_RESPONSE.status:
             self._held_ids.add(request_id)
+            respond, reports_hold = self._callbacks[request_id]
+            if reports_hold:
+                respond(response)
         else:
             self._held_ids.discard(request_id)
-            self._callbacks.pop(request_id)(response)
+            self._callbacks.pop(request_id)[0](self._shared_ranges.restore_range(response))

@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from fedbandit.protocol.view import KnownSections
+
 TICKET_STATUS = 103
 """The `Response` to a download that may wait has an encoded `HoldTicket`, and that to a `HoldQuery` a `HoldReport`."""
 
@@ -25,6 +27,17 @@ class HoldTicket(msgspec.Struct, frozen=True, array_like=True, gc=False):
     estimates_tag: bytes
     """Of the group's current model."""
     duration_s: float
+    audience: bytes = b""
+    """Equal for the stores that get the same sections. It changes only with a store's settings."""
+    known_key: bytes = b""
+    """The encoded result of `remove_personal_fields`. With `audience`, it determines `group` until that ends."""
+
+
+class Renewal(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """After a notice, the worker has put the store's next hold into a group. That confirms the group's catalogue."""
+
+    store_id: str
+    token_hash: bytes
 
 
 class HoldQuery(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=-2):
@@ -32,6 +45,8 @@ class HoldQuery(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=-2):
     groups: list[bytes]
     may_wait: bool
     """Whether every group was checked at `revision`. The core then delays its report until that changes, briefly."""
+    renewals: dict[bytes, list[Renewal]] = {}
+    """By group."""
 
 
 class GroupReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -49,3 +64,10 @@ class HoldReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     groups: list[GroupReport]
     changed_store_ids: list[str] | None
     """The stores whose settings have changed since the query's revision. None if that is unknown."""
+
+
+def remove_personal_fields(known: KnownSections) -> KnownSections:
+    """Remove what differs between stores and decides no notice."""
+    return msgspec.structs.replace(
+        known, estimates_tag=b"", awaits_estimates=False, witness=None, notice_witness=None, urls_tag=None
+    )

@@ -35,11 +35,20 @@ class HttpRequest(msgspec.Struct, frozen=True, array_like=True, tag=0):
     """The peer's host and port."""
 
 
+class SharedRange(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A part of a body that `shared_ranges` sends once on each connection between processes."""
+
+    offset: int
+    length: int
+    tag: bytes
+
+
 class Response(msgspec.Struct, frozen=True, array_like=True, gc=False):
     status: int
     body: bytes = b""
     headers: list[tuple[str, str]] | None = None
     """None stands for the content type of MessagePack."""
+    shared_range: SharedRange | None = None
 
 
 HELD_RESPONSE = Response(102)

@@ -9,11 +9,14 @@ import base64
 import contextlib
 import functools
 import logging
+import math
 import os
 import pkgutil
 import socket
+import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Coroutine, Mapping
+from typing import Any, NoReturn
 
 import msgspec
 from granian.rsgi import HTTPProtocol, Scope
@@ -24,10 +27,12 @@ from fedbandit.protocol.host_tuning import ignore_refusal, lower_priority, raise
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES, MAX_STORE_COUNT
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
-from fedbandit.server.core_link import CoreLink, LocalCoreLink
+from fedbandit.server.core_link import CoreLink, Directive, LocalCoreLink
+from fedbandit.server.gateway.relay import Relay
 from fedbandit.server.held_downloads import HeldDownloads
 from fedbandit.server.http import (
     CONTINUE_STATUS,
+    FORWARDED_HEADERS,
     HttpRequest,
     RequestParser,
     Response,
@@ -37,8 +42,8 @@ from fedbandit.server.http import (
     hash_token,
 )
 from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
-from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from fedbandit.server.reply_stream import ReplyStream, write_response
+from fedbandit.server.routes import READY_PATH, build_text_response
 
 logger = logging.getLogger(__name__)
 
@@ -50,12 +55,17 @@ MAX_FORWARDED_COUNT = 4_096
 MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
 """A token above its limit waits this long for its refusal, which slows a client that ignores Retry-After."""
-MAX_FORWARDED_HOLD_COUNT = 500
-"""For all workers of a replica together. About 10 ms of the core's time, and half of its limit while saturated."""
 HELD_DESCRIPTOR_SHARE = 0.75
 """The other descriptors remain for uploads."""
 MAX_AUTHORIZED_BODY_BYTES = 32 * 1024 * 1024
+DRAINED_HOLDS_PER_S = 1_000
+"""For all workers together. Another machine takes that many handshakes with one CPU."""
+MAX_DRAIN_S = 15.0
+"""More holds end at a higher rate."""
+DRAIN_INTERVAL_S = 0.05
+LAST_REQUEST_TIMEOUT_S = 2.0
 
+_STOPPING = Refusal(RefusalCode.UNAVAILABLE, "this server is stopping")
 _QUEUE_FULL = Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0)
 _FLOOD_RESPONSE = encode_refusal(
     Refusal(RefusalCode.OVERLOADED, f"this token has {MAX_REQUESTS_PER_TOKEN} open requests", FLOOD_DELAY_S)
@@ -86,29 +96,39 @@ class Ingress:
     ) -> None:
         self._parsers = parsers
         self._core = core
-        self._max_queue_length = MAX_CORE_QUEUE_LENGTH // worker_count
+        self._worker_count = worker_count
         max_held_count = int(
             min(raise_file_limit() // descriptors_per_connection, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE
         )
-        self._downloads = HeldDownloads(core.forward, max_held_count, -(-MAX_FORWARDED_HOLD_COUNT // worker_count))
+        self._downloads = HeldDownloads(core, max_held_count)
+        self._is_draining = asyncio.Event()
+        self._is_closed = False
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
         self._refusal_counts: Counter[int] = Counter()
 
     async def serve(self, listener: Listener) -> None:
-        await asyncio.gather(serve_https(self.handle_request, listener, self), self._downloads.run())
+        """Return once the worker has drained."""
+        await _wait_for_first(serve_https(self.handle_request, listener, self), self._downloads.run(), self._drain())
+
+    def start_draining(self) -> None:
+        """Fail the readiness probe, refuse new holds and end the others gradually. Uploads go on until the last."""
+        self._is_draining.set()
+
+    def take_refusal_counts(self) -> dict[int, int]:
+        counts, self._refusal_counts = self._refusal_counts, Counter()
+        return dict(counts)
 
     async def send_heartbeats(self, channel: Channel) -> None:
         """Return when `channel` closes."""
         while not channel.closed.is_set():
-            channel.send((0, Heartbeat(dict(self._refusal_counts))))
-            self._refusal_counts.clear()
+            channel.send((0, Heartbeat(self.take_refusal_counts())))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
                     await channel.closed.wait()
 
     def get_queue_share(self) -> float:
-        return self._core.get_queue_length() / self._max_queue_length
+        return self._core.get_queue_length() / self._core.window.request_count
 
     def read_core_cpu_s(self) -> float:
         return self._core.read_core_cpu_s()
@@ -122,7 +142,11 @@ class Ingress:
         try:
             if self._core.get_queue_length() >= MAX_FORWARDED_COUNT:
                 raise RefusedError(_QUEUE_FULL)
-            if parser is None:
+            if self._is_closed:
+                raise RefusedError(_STOPPING)
+            if parser is None and scope.path == READY_PATH and self._is_draining.is_set():
+                write_response(protocol, build_text_response(503, "not ready: stopping\n"))
+            elif parser is None:
                 self._forward_unparsed(protocol, scope, body)
             else:
                 self._forward_parsed(protocol, scope, body, parser)
@@ -130,6 +154,19 @@ class Ingress:
             self._refuse_request(protocol, encode(error.refusal))
         except ProtocolError as error:
             self._refuse_request(protocol, encode(Refusal(RefusalCode.MALFORMED, str(error))))
+
+    async def _drain(self) -> None:
+        await self._is_draining.wait()
+        rate = max(DRAINED_HOLDS_PER_S / self._worker_count, self._downloads.count / MAX_DRAIN_S)
+        response, deadline_s = encode_refusal(_STOPPING), time.monotonic() + MAX_DRAIN_S
+        while self._downloads.count and time.monotonic() < deadline_s:
+            self._downloads.refuse_downloads(math.ceil(rate * DRAIN_INTERVAL_S), response)
+            await asyncio.sleep(DRAIN_INTERVAL_S)
+        self._is_closed, deadline_s = True, time.monotonic() + LAST_REQUEST_TIMEOUT_S
+        while (self._request_counts or self._core.get_queue_length()) and time.monotonic() < deadline_s:
+            self._downloads.refuse_downloads(self._downloads.count, response)
+            await asyncio.sleep(DRAIN_INTERVAL_S)
+        await asyncio.sleep(DRAIN_INTERVAL_S)  # granian's thread writes the last responses.
 
     def _refuse_request(self, protocol: HTTPProtocol, response: Response) -> None:
         self._refusal_counts[response.status] += 1
@@ -149,12 +186,15 @@ class Ingress:
             asyncio.get_running_loop().call_later(FLOOD_DELAY_S, self._refuse_request, protocol, _FLOOD_RESPONSE)
             return
         request, accepts_deflate = parser(token_hash, body), scope.headers.get("accept-encoding") == "deflate"
+        is_hold = getattr(request, "hold", None) is not None
+        if is_hold and self._is_draining.is_set():
+            raise RefusedError(_STOPPING)
         stream = ReplyStream(protocol, functools.partial(self._finish_request, token_hash), accepts_deflate)
         self._request_counts[token_hash] = count + 1
-        if getattr(request, "hold", None) is None:
-            self._core.forward(request, stream.write_response)
-        else:
+        if is_hold:
             self._downloads.add_download(request, stream)
+        else:
+            self._core.forward(request, stream.write_response)
 
     def _finish_request(self, token_hash: bytes) -> None:
         if count := self._request_counts.pop(token_hash) - 1:
@@ -168,7 +208,10 @@ class Ingress:
         if not token_hash and method == "GET":  # A browser adds Basic credentials to forged requests too.
             token_hash = _hash_basic_password(authorization)
         is_gzip_accepted = accepts_gzip(scope.headers.get("accept-encoding", ""))
-        request = HttpRequest(method, scope.path, scope.query_string, token_hash, body, is_gzip_accepted)
+        headers = {name: value for name in FORWARDED_HEADERS if (value := scope.headers.get(name))}
+        request = HttpRequest(
+            method, scope.path, scope.query_string, token_hash, body, is_gzip_accepted, headers, scope.client
+        )
         self._core.forward(request, functools.partial(self._receive_route_response, protocol, request))
 
     def _receive_route_response(self, protocol: HTTPProtocol, request: HttpRequest, response: Response) -> None:
@@ -209,18 +252,34 @@ def _hash_basic_password(authorization: str) -> bytes:
 
 
 async def run_worker(connection: socket.socket, settings: IngressSettings) -> None:
-    """Serve until the core closes `connection`."""
+    """Serve until the core closes `connection`, or the worker has drained."""
+
+    def follow_directive(directive: Directive) -> None:
+        relay.set_port(None if directive.is_draining else directive.gateway_port)
+        if directive.is_draining:
+            ingress.start_draining()
+
     lower_priority(NICENESS)
     if len(cpus := sorted(os.sched_getaffinity(0))) > settings.worker_count:
         with ignore_refusal("set the CPU affinity"):
             os.sched_setaffinity(0, cpus[1:])  # The core then finds a CPU on which it waits for no worker.
-    core = LocalCoreLink(os.getppid())
-    await core.channel.connect(connection)
-    parsers = pkgutil.resolve_name(settings.parsers_name)
+    core, parsers = LocalCoreLink(os.getppid(), settings.worker_count), pkgutil.resolve_name(settings.parsers_name)
     ingress = Ingress(parsers, core, settings.worker_count, settings.listener.descriptors_per_connection)
-    tasks = map(asyncio.create_task, (ingress.serve(settings.listener), ingress.send_heartbeats(core.channel)))
-    done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
-    if error := done.pop().exception():
-        logger.error("the HTTPS server failed", exc_info=error)
-    # A normal exit would destroy the open requests, which granian answers with a bare 500. Now their connections close.
-    os._exit(int(error is not None))
+    relay, core.on_directive = Relay(parsers, core, settings.listener), follow_directive
+    await core.channel.connect(connection)
+    await run_until_first_exit(ingress.serve(settings.listener), ingress.send_heartbeats(core.channel), relay.run())
+
+
+async def run_until_first_exit(*coroutines: Coroutine[Any, Any, object]) -> NoReturn:
+    """A normal exit would destroy the open requests, which granian answers with a bare 500. This closes them."""
+    try:
+        await _wait_for_first(*coroutines)
+    except Exception:
+        logger.exception("the ingress worker failed")
+        os._exit(1)
+    os._exit(0)
+
+
+async def _wait_for_first(*coroutines: Coroutine[Any, Any, object]) -> None:
+    done, _ = await asyncio.wait(list(map(asyncio.create_task, coroutines)), return_when=asyncio.FIRST_COMPLETED)
+    done.pop().result()

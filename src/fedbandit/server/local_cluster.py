@@ -1,4 +1,4 @@
-"""All replicas of a deployment on this machine, each a `serve` process tree.
+"""All replicas or gateways of a deployment on this machine, each a process tree.
 
 Invariant: no replica outlives the process that started it, even if that process receives SIGKILL.
 """
@@ -14,17 +14,19 @@ import time
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Self
+from typing import Generic, Self, TypeVar
 
 import psutil
 
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.replication.processes import start_process
-from fedbandit.server.config import load_replica_config
+from fedbandit.server.config import ReplicaConfig, load_replica_config
+from fedbandit.server.gateway.config import GatewayConfig, load_gateway_config
 from fedbandit.server.routes import LEADER_READY_TEXT, READY_PATH
 
 FEDBANDIT_COMMAND = (sys.executable, "-m", "fedbandit")
 SERVE_COMMAND = (*FEDBANDIT_COMMAND, "serve")
+GATEWAY_COMMAND = (*FEDBANDIT_COMMAND, "gateway")
 LOG_FILE_NAME = "serve.log"
 READY_TIMEOUT_S = 120.0
 STOP_TIMEOUT_S = 10.0
@@ -32,12 +34,14 @@ PROBE_TIMEOUT_S = 1.0
 POLL_INTERVAL_S = 0.05
 REPORTED_LOG_BYTES = 2_000
 
+ConfigT = TypeVar("ConfigT", ReplicaConfig, GatewayConfig)
+
 
 class ClusterError(FedbanditError):
     """A replica exited, or did not become ready in time."""
 
 
-class LocalCluster:
+class _LocalServers(Generic[ConfigT]):
     """As a context manager, starts every replica and waits until all are ready. Replicas are named by index.
 
     A replica runs `command` with the path of its configuration file, and appends its output to `serve.log` beside it.
@@ -46,11 +50,12 @@ class LocalCluster:
     def __init__(
         self,
         config_paths: Sequence[Path],
-        command: Sequence[str] = SERVE_COMMAND,
-        cpu_sets: Sequence[Collection[int]] | None = None,
+        load_config: Callable[[Path], ConfigT],
+        command: Sequence[str],
+        cpu_sets: Sequence[Collection[int]] | None,
     ) -> None:
         self.config_paths = list(config_paths)
-        self.configs = [load_replica_config(path) for path in config_paths]
+        self.configs: list[ConfigT] = [load_config(path) for path in config_paths]
         self._command = command
         self._cpu_sets = cpu_sets
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -137,7 +142,7 @@ class LocalCluster:
 
     def _probe_readiness(self, index: int) -> str:
         config = self.configs[index]
-        context = ssl.create_default_context(cafile=config.replication.ca_path)
+        context = ssl.create_default_context(cafile=config.ca_path)
         connection = http.client.HTTPSConnection(config.host, config.port, timeout=PROBE_TIMEOUT_S, context=context)
         with contextlib.closing(connection):
             try:
@@ -161,7 +166,7 @@ class LocalCluster:
     def _signal_processes(self, index: int, signal_number: signal.Signals) -> list[psutil.Process]:
         if self._processes[index].poll() is not None:
             return []
-        core = psutil.Process(self.get_pid(index))
+        core: psutil.Process = psutil.Process(self.get_pid(index))
         processes = [core, *core.children(recursive=True)]
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
@@ -173,3 +178,20 @@ class LocalCluster:
 
     def _read_log(self, index: int) -> str:
         return self._get_log_path(index).read_bytes()[-REPORTED_LOG_BYTES:].decode(errors="replace").strip()
+
+
+class LocalCluster(_LocalServers[ReplicaConfig]):
+    def __init__(
+        self,
+        config_paths: Sequence[Path],
+        command: Sequence[str] = SERVE_COMMAND,
+        cpu_sets: Sequence[Collection[int]] | None = None,
+    ) -> None:
+        super().__init__(config_paths, load_replica_config, command, cpu_sets)
+
+
+class LocalGateways(_LocalServers[GatewayConfig]):
+    """The methods for a replica apply to a gateway. One is ready once a replica has accepted it."""
+
+    def __init__(self, config_paths: Sequence[Path], cpu_sets: Sequence[Collection[int]] | None = None) -> None:
+        super().__init__(config_paths, load_gateway_config, GATEWAY_COMMAND, cpu_sets)

@@ -4,11 +4,23 @@ from pathlib import Path
 
 import msgspec
 
+from fedbandit.protocol.version import VERSION
 from fedbandit.replication.certificates import read_validity
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.routes import RouteContext
 
 REPLICA_PATH = "/admin/v2/replica"
+
+
+class GatewayLinks(msgspec.Struct, frozen=True, gc=False):
+    """The workers of one registered gateway that use one replica. Without any, the last two fields are null."""
+
+    name: str
+    url: str
+    worker_count: int = 0
+    held_count: int = 0
+    version: str | None = None
+    certificate_expiry_s: float | None = None
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
@@ -28,6 +40,9 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     """Whether a coordinator has yet to read its aggregator's batches in this epoch. Masked resends wait for that."""
     clock_s: float | None = None
     """The reading of its clock."""
+    version: str | None = None
+    """Null before version 0.4."""
+    gateways: tuple[GatewayLinks, ...] = ()
 
 
 class StatusReporter:
@@ -49,4 +64,5 @@ class StatusReporter:
             position=service.group_commit.replicated.position,
             certificate_expiry_s=self._certificate_expiry_s,
             clock_s=self._clock.get_time_s(),
+            version=VERSION,
         )

@@ -48,16 +48,20 @@ Routes = Mapping[tuple[str, str], Route[ContextT]]
 """By method and path. The path `/NAME/*` stands for those below `/NAME/` that have no route of their own."""
 
 
+def build_text_response(status: int, text: str) -> Response:
+    return Response(status, text.encode(), _TEXT_HEADERS)
+
+
 async def check_health(context: RouteContext, request: HttpRequest) -> Response:
-    return Response(200, b"ok\n", _TEXT_HEADERS)
+    return build_text_response(200, "ok\n")
 
 
 async def check_readiness(context: RouteContext, request: HttpRequest) -> Response:
     status = context.group_commit.log.get_status()
     if not (status.is_available and context.is_ready):
-        return Response(503, f"not ready: {status.detail or 'catching up with the log'}\n".encode(), _TEXT_HEADERS)
+        return build_text_response(503, f"not ready: {status.detail or 'catching up with the log'}\n")
     await context.group_commit.confirm_state()
-    return Response(200, LEADER_READY_TEXT.encode() if status.is_leader else b"ready: follower\n", _TEXT_HEADERS)
+    return build_text_response(200, LEADER_READY_TEXT if status.is_leader else "ready: follower\n")
 
 
 PROBE_ROUTES: Routes[Any] = {
@@ -77,7 +81,7 @@ async def dispatch_request(routes: Routes[ContextT], context: ContextT, request:
         return encode_json_refusal(UNAVAILABLE)
     except Exception:
         logger.exception("the handler of %s %r failed", request.method, request.path)
-        return Response(500, b"internal error\n", _TEXT_HEADERS)
+        return build_text_response(500, "internal error\n")
 
 
 async def _run_route(routes: Routes[ContextT], context: ContextT, request: HttpRequest) -> Response:

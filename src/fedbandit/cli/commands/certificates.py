@@ -17,7 +17,9 @@ from fedbandit.cli.replica_options import check_public_names, parse_host
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 
-_RESTART_ADVICE = "Copy each replica's *.crt and *.key files to its host, and restart the replicas one at a time."
+_RESTART_ADVICE = (
+    "Copy the *.crt and *.key files of each replica and gateway to its host, and restart them one at a time."
+)
 
 
 class _Service(NamedTuple):

@@ -13,9 +13,14 @@ from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.recovery_options import add_recovery_options, changes_option, print_recovery, replica_argument
 from fedbandit.cli.replica_options import parse_host
 from fedbandit.server.config import load_replica_config
+from fedbandit.server.gateway.config import find_gateway_configs
 
 _COPY_ADVICE = "Copy each other replica's replica.toml to its host. It reads the new members without a restart."
-_STORES_ADVICE = "Run `fedbandit stores write-configs`. Until a store has its new file, it uses the addresses it knows."
+_STORES_ADVICE = (
+    "Run `fedbandit stores write-configs`. Until a store has its new file, it uses the addresses it knows, "
+    "and those of `fedbandit addresses set`."
+)
+_GATEWAYS_ADVICE = "Copy each gateway's gateway.toml to its host, and restart the gateways one at a time."
 
 _port_option = click.option(
     "--port", type=click.IntRange(1, 65_533), help="The first of three consecutive ports.  [default: as before]"
@@ -36,7 +41,7 @@ def replace_replica(name: str, host: str | None, port: int | None, session: Admi
     """Prepare the directory of the lost replica NAME for a new machine or disk: new keys and no data."""
     path = membership.replace_replica(DeploymentDirectory(session.config_path), name, host, port)
     steps = [f"Copy {path.parent} to its host and start it. It copies the log from the others."]
-    _print_steps(steps if host is None and port is None else [_COPY_ADVICE, *steps, _STORES_ADVICE])
+    _print_steps(steps if host is None and port is None else [_COPY_ADVICE, *steps, *_list_address_steps(session)])
 
 
 @command.command("add")
@@ -55,7 +60,7 @@ def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession
     """Prepare the directories for growing from three replicas to five."""
     paths = membership.add_replicas(DeploymentDirectory(session.config_path), hosts, port)
     start_advice = f"Copy {' and '.join(str(path.parent) for path in paths)} to their hosts and start them."
-    _print_steps([_COPY_ADVICE, start_advice, _STORES_ADVICE])
+    _print_steps([_COPY_ADVICE, start_advice, *_list_address_steps(session)])
 
 
 @command.command("force-start")
@@ -73,6 +78,10 @@ def force_start(replica_path: Path, changes_path: Path, **options: Any) -> None:
         config,
         options["admin_token"],
     )
+
+
+def _list_address_steps(session: AdminSession) -> list[str]:
+    return [_GATEWAYS_ADVICE, _STORES_ADVICE] if find_gateway_configs(session.config_path.parent) else [_STORES_ADVICE]
 
 
 def _print_steps(steps: list[str]) -> None:

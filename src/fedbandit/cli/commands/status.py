@@ -8,9 +8,10 @@ import click
 
 from fedbandit.admin.client import RETRY_DELAY_S
 from fedbandit.admin.clocks import describe_lead, list_wrong_clocks
-from fedbandit.admin.health import ReplicaReport, wait_for_replicas
+from fedbandit.admin.health import ReplicaReport, combine_gateways, wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.gateway_health import print_gateways
 from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.cli.replica_health import DEGRADED_EXIT_CODE, exit_if_degraded, print_replicas, wait_option
@@ -32,20 +33,23 @@ from fedbandit.coordinator.state.time_correction import MAX_CLOCK_DIFFERENCE_S
 @wait_option
 @json_option
 def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> None:
-    """Show the health of each replica and a summary of the chain.
+    """Show the health of each replica and gateway, and a summary of the chain.
 
-    The exit code is 0 if every replica serves stores, 3 if only some do or the estimator fails, and 1 if none does.
+    The exit code is 0 if all serve stores, 3 if only some do or the estimator fails, and 1 if none does.
     """
     deadline_s = time.monotonic() + timeout_s
     reports = wait_for_replicas(session.client, timeout_s)
     print_replicas(reports)
+    if gateways := combine_gateways(reports):
+        click.echo()
+        print_gateways(gateways)
     available_urls = [report.url for report in reports if report.is_available]
     chain = session.client.get_status() if available_urls else None
     while chain is not None and chain.estimator_state == "failing" and time.monotonic() < deadline_s:
         time.sleep(RETRY_DELAY_S)
         chain = session.client.get_status()
     now_s = time.time()
-    write_json(json_path, {"replicas": reports, "chain": chain})
+    write_json(json_path, {"replicas": reports, "gateways": gateways, "chain": chain})
     if chain is None:
         raise click.ClickException("no replica serves stores; they keep deciding from their last view")
     _print_chain(chain, available_urls[0])

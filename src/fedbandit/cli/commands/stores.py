@@ -3,15 +3,14 @@
 import itertools
 from collections.abc import Sequence
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import click
-import msgspec
 
 from fedbandit.admin import stores
 from fedbandit.admin.chain_budget import BudgetUpdate
-from fedbandit.admin.enrolment import AdminConfig, convert_to_budget
+from fedbandit.admin.enrolment import convert_to_budget
 from fedbandit.admin.session import AdminSession
+from fedbandit.admin.store_urls import check_store_url
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
@@ -27,7 +26,6 @@ from fedbandit.coordinator.operator_changes.changes import (
 )
 from fedbandit.protocol import limits
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.store_config import ReplicaUrl
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores, unify_segments
 
 MAX_PRINTED_CHANGE_COUNT = 20
@@ -117,7 +115,7 @@ def write_configs(store_ids: tuple[str, ...], urls: tuple[str, ...], session: Ad
     tokens, their URLs with a public name and the settings that were edited in them.
     """
     for url in urls:
-        _check_url(url, session.client.config)
+        check_store_url(url, session.client.config, ())
     _write_configs(session, _get_stores(session, store_ids), stores.ConfigEdits(urls=urls))
 
 
@@ -302,18 +300,3 @@ def _describe_unknown_tokens(session: AdminSession, report: stores.WriteReport) 
         f"{session.tokens.path} lacks the tokens of {len(report.unknown_ids):,} stores, such as "
         f"{report.unknown_ids[0]!r}, so their files were not written; run the command where they were enrolled"
     )
-
-
-def _check_url(url: str, admin: AdminConfig) -> None:
-    try:
-        parts = urlsplit(msgspec.convert(url, ReplicaUrl))
-        is_valid = parts.port != 0
-    except (ValueError, msgspec.ValidationError):
-        is_valid = False
-    if not is_valid:
-        raise InputError(f"--url {url!r} is not a URL like https://lb.example.com:443")
-    if parts.hostname not in admin.public_names and url not in admin.replica_urls:
-        raise InputError(
-            f"--url {url!r} is neither a replica's nor has a public name; add {parts.hostname} with "
-            "`fedbandit certificates set-public-names` first"
-        )

@@ -15,7 +15,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import SplitResult, unquote, urlsplit
 
 from fedbandit.client.http.hedging import Stage
@@ -60,6 +60,11 @@ class HttpsConnection:
     def is_reusable(self) -> bool:
         """An idle connection is readable only if the peer has closed it."""
         return self.socket is not None and not _is_socket_ready(self.socket, select.POLLIN)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no byte awaits a read. It takes a tenth of the time of an attempt to read."""
+        return self.is_reusable and not cast(ssl.SSLSocket, self.socket).pending()
 
     def start_request(self, path: str, token: str, body: bytes, address_timeout_s: float) -> None:
         head = (

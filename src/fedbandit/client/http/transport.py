@@ -77,6 +77,12 @@ class HoldingTransport(Transport, Protocol):
         """Return the file descriptor that becomes readable when the reply to `send_request` may have started."""
 
 
+@runtime_checkable
+class HedgingTransport(Protocol):
+    def set_spare_urls(self, urls: list[str]) -> None:
+        """Replace the URLs to which a request that stalls is also sent, in this order."""
+
+
 @functools.cache
 def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -107,6 +113,9 @@ class HttpsTransport:
             self._hedge_urls = random.SystemRandom().sample(config.replica_urls, len(config.replica_urls))
             self._held_path = None if config.privacy.aggregator_key is None else UPLOAD_PATH
 
+    def set_spare_urls(self, urls: list[str]) -> None:
+        self._hedge_urls = urls
+
     def post(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
     ) -> tuple[int, bytes]:
@@ -123,6 +132,8 @@ class HttpsTransport:
     def poll_reply(self, timeout_s: float, on_wait: Callable[[], int | None]) -> tuple[int, bytes] | None:
         connection = self._connection
         assert connection is not None
+        if connection.is_idle:
+            return None
         with self._close_on_error():
             list(connection.advance_request())
             if connection.reply_start is None:

@@ -28,6 +28,7 @@ from fedbandit.protocol.view import (
     ViewVersion,
     Witness,
     compute_tag,
+    compute_urls_tag,
 )
 
 
@@ -46,6 +47,7 @@ class ViewReceiver:
         """The total size of what it has decompressed or patched, which a reply's size does not bound."""
         self._version = ViewVersion(0, 0) if view is None else view.version
         self._witness = None if view is None else view.witness
+        self._store_urls = b"" if view is None else view.store_urls
         self._notice_witness: Witness | None = None
         self._catalogue: ReceivedCatalogue | None = None
         self._model: ReceivedModel | None = None
@@ -77,6 +79,7 @@ class ViewReceiver:
             time_correction_number=time_correction_number,
             witness=self._witness,
             notice_witness=self._notice_witness,
+            urls_tag=compute_urls_tag(self._store_urls),
         )
 
     def accept_view(self, view: DecodedView) -> None:
@@ -98,6 +101,8 @@ class ViewReceiver:
             raise ProtocolError(f"the reply's {view.version} is older than {self._version}")
         self._version, self._notice_witness = view.version, view.witness if is_notice else None
         self._witness = self._witness if is_notice else view.witness
+        if view.store_urls is not None:
+            self._store_urls = view.store_urls
         if view.offer_state is not None:
             self._allowed = apply_offer_state(self._served, self._decompress_section(view.offer_state))
             self._offer_state_tag = compute_tag(view.offer_state)
@@ -120,7 +125,9 @@ class ViewReceiver:
             return Reception(None, self._allowed)
         if self._model is None:
             raise ProtocolError("the first view has no estimates")
-        decoded_view = DecodedView(view.version, confirmed_s, self._catalogue, self._model, self._witness)
+        decoded_view = DecodedView(
+            view.version, confirmed_s, self._catalogue, self._model, self._witness, self._store_urls
+        )
         return Reception(decoded_view, self._allowed)
 
     def _receive_part(self, part: PatchPart) -> None:

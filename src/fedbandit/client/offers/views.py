@@ -21,6 +21,7 @@ class _ViewRecord(msgspec.Struct, frozen=True, array_like=True):
     """Only release 0.1.0 saved them."""
     confirmed_s: float
     witness: Witness | None = None
+    store_urls: bytes = b""
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,6 +59,7 @@ class DecodedView:
     received_catalogue: ReceivedCatalogue
     received_model: ReceivedModel
     witness: Witness | None
+    store_urls: bytes = b""
 
     @property
     def tags(self) -> tuple[bytes, bytes]:
@@ -85,7 +87,7 @@ class LatestCatalogue(msgspec.Struct, frozen=True, array_like=True):
 
 def save_view(view: DecodedView, previous: DecodedView | None, unsaved: Records) -> None:
     """`previous` is the last view that was saved."""
-    unsaved.put_section(Section.VIEW, _ViewRecord(view.version, None, view.confirmed_s, view.witness))
+    unsaved.put_section(Section.VIEW, _ViewRecord(view.version, None, view.confirmed_s, view.witness, view.store_urls))
     unsaved.delete_row(Table.SECTIONS, Section.LATEST_CATALOGUE)
     if previous is None or view.received_catalogue is not previous.received_catalogue:
         unsaved.put_section(Section.CATALOGUE, view.received_catalogue.section.encoded)
@@ -101,7 +103,7 @@ def load_view(saved: Records) -> DecodedView | None:
     if catalogue is None or estimates is None:
         raise ProtocolError("the saved view lacks its catalogue or its model")
     sections = ReceivedCatalogue.decode(catalogue), ReceivedModel.decode(estimates)
-    return DecodedView(record.version, record.confirmed_s, *sections, record.witness)
+    return DecodedView(record.version, record.confirmed_s, *sections, record.witness, record.store_urls)
 
 
 def load_latest_catalogue(

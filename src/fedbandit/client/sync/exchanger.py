@@ -4,7 +4,14 @@ import math
 from collections.abc import Callable
 from typing import NamedTuple, cast
 
-from fedbandit.client.http.transport import HEARTBEAT_REPLY, HoldingTransport, LostReplyError, Transport, TransportError
+from fedbandit.client.http.transport import (
+    HEARTBEAT_REPLY,
+    HedgingTransport,
+    HoldingTransport,
+    LostReplyError,
+    Transport,
+    TransportError,
+)
 from fedbandit.client.sync.synchronizer import Request, Synchronizer
 from fedbandit.client.timeline import Timeline
 
@@ -27,6 +34,7 @@ class Exchanger:
 
     def __init__(self, transport: Transport, synchronizer: Synchronizer, timeline: Timeline) -> None:
         self._transport = cast(HoldingTransport, transport)  # Only then does the synchronizer build a hold.
+        self._hedging_transport = transport if isinstance(transport, HedgingTransport) else None
         self._synchronizer = synchronizer
         self._timeline = timeline
         self._held_request: Request | None = None
@@ -62,6 +70,8 @@ class Exchanger:
         if self._held_request is not None:
             self.close_connection()
         request = self._synchronizer.build_request(now_s, can_upload=can_upload)
+        if self._hedging_transport is not None:
+            self._hedging_transport.set_spare_urls(self._synchronizer.list_spare_urls())
         arguments = (request.replica_url, request.path, request.body, request.timeout_s, on_wait)
         try:
             if request.download_hold is None:

@@ -1,7 +1,16 @@
-"""Which replica to ask, how long to wait for it, and when to try again. Times are in real seconds."""
+"""Which replica to ask, how long to wait for it, and when to try again. Times are in real seconds.
 
+Invariant: the URLs of store.toml stay in the rotation, after at most `MAX_LEARNED_URL_COUNT` others. So a wrong list in
+a view delays a store by a few attempts, and the next view corrects it.
+"""
+
+import hashlib
 import random
 from collections.abc import Sequence
+
+from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.store_config import ReplicaUrl
 
 MIN_TIMEOUT_S = 1.0
 MAX_TIMEOUT_S = 30.0
@@ -17,13 +26,24 @@ BACKOFF_PER_OUTAGE_S = 1 / 16
 MAX_SUBSTITUTE_REQUEST_COUNT = 8
 """After this many replies from another replica, a store tries its first one again. Otherwise a rolling restart would
 leave two thirds of the connected stores on one replica."""
+MAX_LEARNED_URL_COUNT = 3
 _MAX_DOUBLING_COUNT = 20
+
+
+def select_learned_urls(store_urls: bytes, store_id: str) -> list[str]:
+    """Rendezvous hashing: stores spread evenly, and a change of one URL moves only the stores that gain or lose it."""
+    try:
+        urls = set(decode_message(store_urls, tuple[ReplicaUrl, ...])) if store_urls else set()
+    except ProtocolError:
+        return []
+    return sorted(urls, key=lambda url: hashlib.sha256(f"{store_id} {url}".encode()).digest())[:MAX_LEARNED_URL_COUNT]
 
 
 class Failover:
     def __init__(self, replica_urls: Sequence[str], random_source: random.Random, clock_scale: float) -> None:
         self._replica_urls = random_source.sample(replica_urls, len(replica_urls))
-        self._preferred_urls = tuple(self._replica_urls)
+        self._configured_urls = self._preferred_urls = tuple(self._replica_urls)
+        self._learned_urls: Sequence[str] = []
         self._substitute_count = 0
         self._random_source = random_source
         self._max_backoff_s = min(MAX_BACKOFF_S, LONG_OUTAGE_BACKOFF_CAMPAIGN_S / clock_scale)
@@ -35,6 +55,18 @@ class Failover:
     @property
     def replica_url(self) -> str:
         return self._replica_urls[0]
+
+    def list_spare_urls(self) -> list[str]:
+        """After a failure, the first hedge goes to the other list, because all of this one may be unreachable."""
+        is_learned = self.replica_url in self._learned_urls
+        if not self.failure_count:
+            return list(self._replica_urls)
+        return sorted(self._replica_urls, key=lambda url: (url in self._learned_urls) == is_learned)
+
+    def set_learned_urls(self, urls: Sequence[str]) -> None:
+        if urls != self._learned_urls:
+            self._learned_urls, self._preferred_urls = urls, tuple(dict.fromkeys((*urls, *self._configured_urls)))
+            self._replica_urls, self._substitute_count = list(self._preferred_urls), 0
 
     @property
     def timeout_s(self) -> float:

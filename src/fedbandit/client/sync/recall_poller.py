@@ -9,7 +9,7 @@ import copy
 import math
 from http import HTTPStatus
 
-from fedbandit.client.http.transport import Transport, TransportError
+from fedbandit.client.http.transport import HedgingTransport, Transport, TransportError
 from fedbandit.client.offers.view_receiver import ViewReceiver
 from fedbandit.client.offers.views import LatestCatalogue
 from fedbandit.protocol import messages
@@ -59,6 +59,8 @@ class RecallPoller:
         self._worker.close()
 
     def _download_catalogue(self, replica_url: str, body: bytes, receiver: ViewReceiver) -> None:
+        if isinstance(self._transport, HedgingTransport):  # `replica_url` can be a learned one that is wrong.
+            self._transport.set_spare_urls(list(dict.fromkeys((replica_url, *self._config.replica_urls))))
         try:
             status, reply = self._transport.post(
                 replica_url, messages.VIEW_PATH, body, POLL_TIMEOUT_REAL_S, lambda: None

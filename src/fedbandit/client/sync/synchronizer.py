@@ -20,7 +20,7 @@ from fedbandit.client.offers.views import DecodedView, LatestCatalogue, save_vie
 from fedbandit.client.offers.withholding import is_restriction
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.client.sync.download_schedule import DownloadSchedule
-from fedbandit.client.sync.failover import MAX_BACKOFF_S, Failover
+from fedbandit.client.sync.failover import MAX_BACKOFF_S, Failover, select_learned_urls
 from fedbandit.client.sync.uploader import Uploader
 from fedbandit.client.timeline import Timeline
 from fedbandit.protocol import messages
@@ -118,6 +118,8 @@ class Synchronizer:
         """From then on, a download that is due goes before an upload, except directly after its grant."""
         self._is_grant_unused = False
         self._upload_failure: _UploadFailure | None = None
+        if view is not None:
+            failover.set_learned_urls(select_learned_urls(view.store_urls, store_id))
 
     @property
     def next_upload_request_s(self) -> float:
@@ -126,6 +128,9 @@ class Synchronizer:
     @property
     def next_view_request_s(self) -> float:
         return max(self._backoff_end_s, self.schedule.next_request_s)
+
+    def list_spare_urls(self) -> list[str]:
+        return self._failover.list_spare_urls()
 
     def cancel_waits(self) -> None:
         self._failover.reset_backoff()
@@ -356,6 +361,8 @@ class Synchronizer:
         self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
         save_view(decoded_view, self.view, self._unsaved)
         self.receiver.accept_view(decoded_view)
+        if self.view is None or decoded_view.store_urls != self.view.store_urls:
+            self._failover.set_learned_urls(select_learned_urls(decoded_view.store_urls, self._store_id))
         self.schedule.record_view(byte_count, now_s)
         self._timeline.set_coordinator_time(
             view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number

@@ -1,7 +1,7 @@
-"""Prometheus metrics. Their labels are bounded: none names a store or an offer."""
+"""Prometheus metrics. Their labels are bounded: none names a store or an offer, and there are at most 64 gateways."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
@@ -9,7 +9,7 @@ from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamil
 from prometheus_client.registry import Collector
 
 from fedbandit.coordinator.admin.schema import ChainStatus
-from fedbandit.server.replica_status import ReplicaStatus
+from fedbandit.server.replica_status import GatewayLinks, ReplicaStatus
 
 
 @dataclass(eq=False)
@@ -42,6 +42,7 @@ class Scrape(Collector):
         stores = self.chain.stores
         yield _count_stores("last_contact", "the age of their last view", stores.counts_by_last_contact)
         yield _count_stores("budget_left", "the budget that they have left", stores.budget.store_counts_by_left)
+        yield from _describe_gateways(self.replica.gateways)
 
     def _list_gauges(self) -> list[tuple[str, str, float | None]]:
         chain, replica, stores = self.chain, self.replica, self.chain.stores
@@ -70,6 +71,23 @@ class Scrape(Collector):
             ("budget_left_ratio", "Fraction of the privacy budget left in stores that share.", budget.left_fraction),
             ("budget_exhaustion_timestamp_seconds", "When the budget runs out.", exhaustion_s),
         ]
+
+
+def _describe_gateways(gateways: Sequence[GatewayLinks]) -> list[GaugeMetricFamily]:
+    def create_family(name: str, description: str, *labels: str) -> GaugeMetricFamily:
+        return GaugeMetricFamily(f"fedbandit_gateway_{name}", description, labels=["gateway", *labels])
+
+    workers = create_family("workers", "The gateway's workers that use this replica.")
+    holds = create_family("held_downloads", "The downloads that those workers hold.")
+    expiry = create_family("certificate_expiry_timestamp_seconds", "Expiry of the gateway's certificate.")
+    info = create_family("info", "The version that the gateway runs.", "version")
+    for gateway in gateways:
+        workers.add_metric([gateway.name], gateway.worker_count)
+        holds.add_metric([gateway.name], gateway.held_count)
+        if gateway.certificate_expiry_s is not None and gateway.version is not None:
+            expiry.add_metric([gateway.name], gateway.certificate_expiry_s)
+            info.add_metric([gateway.name, gateway.version], 1)
+    return [workers, holds, expiry, info]
 
 
 def _count_stores(name: str, description: str, counts: Mapping[str, int]) -> Metric:

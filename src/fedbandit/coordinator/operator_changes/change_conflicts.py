@@ -89,7 +89,7 @@ def _list_stripes(change: Change) -> Iterable[int]:
             return [_HOLDOUT_STRIPE]
         case changes.SetAdminToken():
             return [_ADMIN_TOKEN_STRIPE]
-        case changes.SetAggregator():
+        case changes.SetAggregator() | changes.SetGateway() | changes.SetStoreUrls():
             return [_AGGREGATOR_STRIPE]
         case _:
             assert_never(change)

@@ -7,10 +7,12 @@ import msgspec
 from msgspec import Meta
 
 from fedbandit.coordinator.state.accounts import Budget, IncrementLimit
+from fedbandit.coordinator.state.gateways import Gateway, StoreUrls
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_STORE_COUNT, Count, Digest, Identifier, OfferValue, Seconds
 from fedbandit.protocol.own_budget import RenewalMilliseconds
 from fedbandit.protocol.store_config import HexKey
+from fedbandit.replication.configuration import Name
 
 
 class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -134,6 +136,18 @@ class SetTime(OperatorChange, frozen=True, tag="set_time"):
     time_s: Seconds
 
 
+class SetGateway(OperatorChange, frozen=True, tag="set_gateway"):
+    name: Name
+    gateway: Gateway | None
+    """None removes it, and so revokes its token."""
+
+
+class SetStoreUrls(OperatorChange, frozen=True, tag="set_store_urls"):
+    """Sets the URLs that stores learn from their views. Without any, they learn those of all gateways."""
+
+    urls: StoreUrls
+
+
 Change = (
     UpsertStores
     | SetStoreToken
@@ -151,6 +165,8 @@ Change = (
     | SetAggregator
     | SetDefaultBudget
     | SetTime
+    | SetGateway
+    | SetStoreUrls
 )
 
 

@@ -22,6 +22,7 @@ from fedbandit.coordinator.state.accounts import Account, AccountRecovery, Budge
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.default_budget import get_default_budget
+from fedbandit.coordinator.state.gateways import MAX_GATEWAY_COUNT, Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.time_correction import plan_campaign_start, write_time
 from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
@@ -48,6 +49,8 @@ class Plan:
     aggregator_keys: tuple[str, ...] | None = None
     default_budget: Budget | None = None
     logged_time: LoggedTime | None = None
+    gateways: dict[str, Gateway] | None = None
+    store_urls: tuple[str, ...] | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
@@ -121,6 +124,10 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.admin_token_hash = plan.admin_token_hash
     if plan.aggregator_keys is not None:
         state.aggregation.set_aggregator_keys(plan.aggregator_keys)
+    if plan.gateways is not None:
+        state.gateways = plan.gateways
+    if plan.store_urls is not None:
+        state.store_urls = plan.store_urls
     if plan.default_budget is not None:
         state.default_budget = plan.default_budget
     if plan.logged_time is not None:
@@ -229,6 +236,10 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             )
         case changes.SetAggregator():
             return _plan_aggregator(state, change)
+        case changes.SetGateway():
+            return _plan_gateway(state, change)
+        case changes.SetStoreUrls():
+            return Plan(_count_changes([(state.store_urls, change.urls)]), store_urls=change.urls)
         case changes.SetDefaultBudget():
             return Plan(_count_changes([(state.default_budget, change.budget)]), default_budget=change.budget)
         case changes.SetTime():
@@ -359,6 +370,15 @@ def _plan_aggregator(state: CoordinatorState, change: changes.SetAggregator) -> 
             "unless that one is lost; then add --replace"
         )
     return Plan(ChangeSummary(updated_count=1), aggregator_keys=(*keys, change.public_key))
+
+
+def _plan_gateway(state: CoordinatorState, change: changes.SetGateway) -> Plan:
+    others = {name: gateway for name, gateway in state.gateways.items() if name != change.name}
+    if change.gateway is None:
+        return Plan(ChangeSummary(retired_count=len(state.gateways) - len(others)), gateways=others)
+    _check_limit("gateways", len(others) + 1, MAX_GATEWAY_COUNT)
+    summary = _count_changes([(state.gateways.get(change.name), change.gateway)])
+    return Plan(summary, gateways=others | {change.name: change.gateway})
 
 
 def _plan_accounts(state: CoordinatorState, accounts: Sequence[Account]) -> Plan:

@@ -78,6 +78,8 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         time_correction_number=state.logged_time.correction_number,
         time_correction_ms=state.logged_time.correction_ms,
         created_ms=state.created_ms,
+        gateways=state.gateways,
+        store_urls=state.store_urls,
     )
 
 
@@ -224,6 +226,7 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
         accounts.append(replace(account, **fields))
     holdout_offer_ids = settings.holdout_offer_ids if has_other_holdout else None
     keys = settings.aggregator_keys or None
+    state.gateways, state.store_urls = settings.gateways, settings.store_urls
     write_plan(
         state, Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, keys, settings.default_budget)
     )

@@ -109,6 +109,12 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
         holdout_offer_ids=holdout.holdout_offer_ids,
         default_budget=select_copy("default_budget").default_budget,
         aggregator_keys=select_copy("aggregator").aggregator_keys,
+        gateways={
+            name: gateway
+            for name in late.gateways | current.gateways
+            if (gateway := copies[_find_newer_index(copies, name, "gateway")].gateways.get(name)) is not None
+        },
+        store_urls=select_copy("store_urls").store_urls,
     )
 
 
@@ -230,6 +236,10 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             yield "admin_token", [_CHAIN_ID]
         case changes.SetAggregator():
             yield "aggregator", [_CHAIN_ID]
+        case changes.SetGateway():
+            yield "gateway", [change.name]
+        case changes.SetStoreUrls():
+            yield "store_urls", [_CHAIN_ID]
         case changes.SetDefaultBudget():
             yield "default_budget", [_CHAIN_ID]
         case changes.SetTime():

@@ -8,6 +8,7 @@ import msgspec
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.state.accounts import Account, Budget
+from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.view import ViewVersion
 
@@ -49,6 +50,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     time_correction_number: int = 0
     time_correction_ms: int = 0
     created_ms: int | None = None
+    gateways: dict[str, Gateway] = {}
+    store_urls: tuple[str, ...] = ()
 
     @property
     def last_change(self) -> ChangePosition:

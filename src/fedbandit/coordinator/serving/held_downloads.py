@@ -15,11 +15,21 @@ from fedbandit.coordinator.serving.store_api import Audience, StoreRequest
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.coordinator.state.store_changes import list_changed_store_ids
+from fedbandit.coordinator.state.uploads import authenticate_store
 from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import KnownSections
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, GroupCommit
 from fedbandit.server.held_downloads import MAX_REPORT_INTERVAL_S
-from fedbandit.server.hold_messages import TICKET_STATUS, GroupReport, HoldQuery, HoldReport, HoldTicket, Revision
+from fedbandit.server.hold_messages import (
+    TICKET_STATUS,
+    GroupReport,
+    HoldQuery,
+    HoldReport,
+    HoldTicket,
+    Revision,
+    remove_personal_fields,
+)
 from fedbandit.server.http import Respond, Response
 
 PREPARATION_SLICE_S = 0.01
@@ -30,7 +40,6 @@ PREPARATION_PAUSE_S = 0.002
 class _GroupKey(msgspec.Struct, frozen=True, array_like=True, gc=False):
     audience: Audience
     known: KnownSections
-    """Without what differs between stores and decides no notice."""
     confirmation_revision: int
     """If it rises, the holds end, because only a new request confirms the catalogue again."""
 
@@ -45,30 +54,41 @@ def issue_ticket(state: CoordinatorState, request: StoreRequest) -> Response | N
         return None
     assert request.known is not None
     account = state.accounts[request.store_id]
-    known = msgspec.structs.replace(
-        request.known, estimates_tag=b"", awaits_estimates=False, witness=None, notice_witness=None
-    )
+    known = remove_personal_fields(request.known)
     audience = Audience(account.segment, account.is_holdout)
     group = _GroupKey(audience, known, state.get_confirmation_revision(*audience))
     estimates_tag = store_api.get_model(state, account, known).tag
-    ticket = HoldTicket(get_revision(state), encode_message(group), estimates_tag, duration_s)
+    keys = encode_message(audience), encode_message(known)
+    ticket = HoldTicket(get_revision(state), encode_message(group), estimates_tag, duration_s, *keys)
     return Response(TICKET_STATUS, encode_message(ticket))
 
 
 def build_report(state: CoordinatorState, query: HoldQuery, waited_s: float, witness_key: bytes) -> HoldReport:
     if query.revision.epoch != state.version.epoch:
         return HoldReport(get_revision(state), waited_s, [GroupReport(b"", has_ended=True)] * len(query.groups), None)
-    groups = [_report_group(state, decode_message(group, _GroupKey), witness_key) for group in query.groups]
+    groups = [_report_group(state, _decode_group(state, group), witness_key) for group in query.groups]
     changed_ids = list_changed_store_ids(state, query.revision.settings_revision)
     return HoldReport(get_revision(state), waited_s, groups, changed_ids)
+
+
+def list_confirmations(state: CoordinatorState, query: HoldQuery) -> dict[str, bytes]:
+    """Return by store ID the catalogue's tag that each valid renewal in `query` confirms."""
+    tags = {}
+    for encoded, renewals in query.renewals.items():
+        if (group := _decode_group(state, encoded)) is not None and _is_group_current(state, group):
+            tag = state.get_segment_catalogue(*group.audience).tag
+            for renewal in renewals:
+                account = authenticate_store(state, renewal.store_id, renewal.token_hash)
+                if account is not None and (account.segment, account.is_holdout) == group.audience:
+                    tags[account.store_id] = tag
+    return tags
 
 
 async def prepare_sections(get_state: Callable[[], CoordinatorState], groups: Iterable[bytes]) -> None:
     """Fill the caches that `build_report` uses. A segment takes milliseconds, so other work runs in between."""
     slice_end_s = time.monotonic() + PREPARATION_SLICE_S
     for group in groups:
-        key = decode_message(group, _GroupKey)
-        if key.audience.segment in (state := get_state()).segments:  # A ticket can be of an earlier epoch.
+        if (key := _decode_group(state := get_state(), group)) is not None:
             store_api.build_notice(state, key.audience, key.known)
         if time.monotonic() > slice_end_s:
             await asyncio.sleep(PREPARATION_PAUSE_S)
@@ -76,9 +96,24 @@ async def prepare_sections(get_state: Callable[[], CoordinatorState], groups: It
     store_api.resize_section_cache(get_state())
 
 
-def _report_group(state: CoordinatorState, group: _GroupKey, witness_key: bytes) -> GroupReport:
+def _decode_group(state: CoordinatorState, group: bytes) -> _GroupKey | None:
+    """A gateway's group can be of another epoch or version. None ends its holds."""
+    try:
+        key = decode_message(group, _GroupKey)
+    except ProtocolError:
+        return None
+    return key if key.audience.segment in state.segments else None
+
+
+def _is_group_current(state: CoordinatorState, group: _GroupKey) -> bool:
     is_confirmed = group.confirmation_revision == state.get_confirmation_revision(*group.audience)
-    if is_confirmed and store_api.is_hold_valid(state, group.audience, group.known):
+    return is_confirmed and store_api.is_hold_valid(state, group.audience, group.known)
+
+
+def _report_group(state: CoordinatorState, group: _GroupKey | None, witness_key: bytes) -> GroupReport:
+    if group is None:
+        return GroupReport(b"", has_ended=True)
+    if _is_group_current(state, group):
         return GroupReport(store_api.get_model(state, group.audience, group.known).tag)
     notice = store_api.build_notice(state, group.audience, group.known, witness_key)
     return GroupReport(b"", True, None if notice is None else encode_message(notice)[: -len(encode_message(0.0))])
@@ -90,12 +125,14 @@ class HoldReporter:
         group_commit: GroupCommit[CoordinatorMachine],
         find_refusal: Callable[[], Response | None],
         witness_key: bytes,
+        record_confirmations: Callable[[dict[str, bytes]], None] = lambda tags: None,
     ) -> None:
         """`find_refusal` returns the response for stores while the replica serves none."""
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._find_refusal = find_refusal
         self._witness_key = witness_key
+        self._record_confirmations = record_confirmations
         self._queries: list[tuple[HoldQuery, Respond, float]] = []
         self._has_queries = asyncio.Event()
 
@@ -142,5 +179,6 @@ class HoldReporter:
             self._queries.append((msgspec.structs.replace(query, may_wait=False), respond, arrival_s))
             self._has_queries.set()
         else:
+            self._record_confirmations(list_confirmations(self._machine.state, query))
             report = build_report(self._machine.state, query, waited_s, self._witness_key)
             respond(Response(TICKET_STATUS, encode_message(report)))

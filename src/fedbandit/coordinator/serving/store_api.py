@@ -1,5 +1,6 @@
 """The store API without I/O: parses a request into a command, and answers it from the state."""
 
+import functools
 import itertools
 import math
 from typing import Any, NamedTuple
@@ -27,8 +28,9 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import Checksum, KnownSections, Section, View, Witness, compute_checksum
+from fedbandit.protocol.view import Checksum, KnownSections, Section, View, Witness, compute_checksum, compute_urls_tag
 from fedbandit.server.http import UNAVAILABLE, RequestParser, Response, encode_refusal
+from fedbandit.server.shared_ranges import mark_shared_range
 
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
 
@@ -234,6 +236,7 @@ def answer_request(state: CoordinatorState, request: StoreRequest, witness_key: 
     account = state.accounts[request.store_id]
     ledger = state.build_ledger(account)
     reply: messages.Message
+    view: View | None = None
     if isinstance(result, RetainedGrant):
         if request.known is None:
             reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
@@ -248,8 +251,12 @@ def answer_request(state: CoordinatorState, request: StoreRequest, witness_key: 
         view = _build_view(state, account, request, witness_key)
         reply = messages.ResendReply(acknowledgements, superseded_digests, view, ledger)
     else:
-        reply = messages.ViewReply(_build_view(state, account, request, witness_key), ledger, request.held_s)
-    return Response(200, encode_message(reply))
+        view = _build_view(state, account, request, witness_key)
+        reply = messages.ViewReply(view, ledger, request.held_s)
+    response = Response(200, encode_message(reply))
+    if view is not None and view.estimates is (model := state.segments[account.segment].estimates).encoded:
+        return mark_shared_range(response, model.encoded, model.tag)
+    return response
 
 
 def _is_superseded(result: CheckResult) -> bool:
@@ -287,10 +294,24 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     for name in account.past_segments:
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
-    return _assemble_view(state, sections, checksum, build_witness(state, account, witness_key))
+    urls, urls_tag = _encode_store_urls(state.list_store_urls())
+    witness = build_witness(state, account, witness_key)
+    return _assemble_view(state, sections, checksum, witness, None if known.urls_tag in (None, urls_tag) else urls)
 
 
-def _assemble_view(state: CoordinatorState, sections: ReplySections, checksum: Checksum, witness: Witness) -> View:
+@functools.lru_cache(1)
+def _encode_store_urls(urls: tuple[str, ...]) -> tuple[bytes, bytes]:
+    encoded = encode_message(urls) if urls else b""
+    return encoded, compute_urls_tag(encoded)
+
+
+def _assemble_view(
+    state: CoordinatorState,
+    sections: ReplySections,
+    checksum: Checksum,
+    witness: Witness,
+    store_urls: bytes | None = None,
+) -> View:
     return View(
         state.version,
         state.logged_time.time_ms / 1000,
@@ -304,4 +325,5 @@ def _assemble_view(state: CoordinatorState, sections: ReplySections, checksum: C
         sections.patch_part,
         sections.lacks_catalogue,
         sections.lacks_estimates,
+        store_urls,
     )

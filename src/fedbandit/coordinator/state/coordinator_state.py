@@ -16,6 +16,7 @@ from fedbandit.coordinator.results.released import EstimateHistory, OfferSummary
 from fedbandit.coordinator.state import evidence
 from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.coordinator.state.commands import EstimationBasis, Merge, ReportRollback
+from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.offer_archive import OfferArchive
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
@@ -247,6 +248,11 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     An increment of a store with customer keys counts as its share of `max_increment_count`.
     """
 
+    gateways: dict[str, Gateway] = {}
+    """By name. A change replaces the dictionary."""
+    store_urls: tuple[str, ...] = ()
+    """The operator's choice. See `list_store_urls`."""
+
     default_budget: Budget | None = None
     """That of new stores. None in a chain from 0.3.0 or earlier, until the operator sets the budget of all stores."""
     accounts: dict[str, Account] = {}
@@ -348,6 +354,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         if (tag := self.get_catalogue_tag(account.store_id)) is None:
             return contact.catalogue_revision == self.catalogue_revision
         return tag == self.get_store_catalogue(account).tag
+
+    def list_store_urls(self) -> tuple[str, ...]:
+        """Return the URLs that stores learn from their views."""
+        return self.store_urls or tuple([gateway.url for gateway in self.gateways.values()])
 
     def list_populated_segments(self) -> list[str]:
         return [name for name, segment in self.segments.items() if segment.store_count]

@@ -1,1 +1,0 @@
-"""A prototype of `fedbandit gateway`: the replicas' own ingress, on another machine (journal/design/gateways.md)."""

@@ -1,0 +1,55 @@
+"""The core's side of the gateways' links: it checks each one's token, and divides its queue between them."""
+
+import time
+from collections import Counter
+from collections.abc import Mapping
+
+from fedbandit.coordinator.state.gateways import Gateway
+from fedbandit.protocol.codec import encode_message
+from fedbandit.server.core_link import divide_window
+from fedbandit.server.gateway.messages import Grant, LinkCheck
+from fedbandit.server.hold_messages import TICKET_STATUS
+from fedbandit.server.http import Response
+from fedbandit.server.replica_status import GatewayLinks
+
+LINK_EXPIRY_S = 1.0
+
+
+class GatewayLinkTable:
+    def __init__(self, response_counts: Counter[int]) -> None:
+        """`response_counts` also gets the gateways' own refusals."""
+        self._response_counts = response_counts
+        self._checks: dict[bytes, tuple[float, LinkCheck]] = {}
+        """By link ID, the last one that was granted and its time, oldest first."""
+
+    def answer_check(self, check: LinkCheck, gateways: Mapping[str, Gateway] | None) -> Response:
+        """`gateways` is None while the replica serves no stores."""
+        self._checks.pop(check.link_id, None)
+        self._remove_expired_links()
+        if gateways is None:
+            grant = Grant(None, "the replica is not ready")
+        elif all(check.token_hash != each.token_hash for each in gateways.values()):
+            grant = Grant(None, "the token in gateway.toml is unknown or revoked; see `fedbandit gateways list`")
+        else:
+            self._checks[check.link_id] = time.monotonic(), check
+            self._response_counts.update(check.load.refusal_counts)
+            grant = Grant(divide_window(len(self._checks)))
+        return Response(TICKET_STATUS, encode_message(grant))
+
+    def describe_gateways(self, gateways: Mapping[str, Gateway]) -> tuple[GatewayLinks, ...]:
+        self._remove_expired_links()
+        return tuple(self._describe_gateway(name, gateway) for name, gateway in sorted(gateways.items()))
+
+    def _describe_gateway(self, name: str, gateway: Gateway) -> GatewayLinks:
+        checks = [check for _, check in self._checks.values() if check.token_hash == gateway.token_hash]
+        if not checks:
+            return GatewayLinks(name, gateway.url)
+        held_count = sum(check.load.held_count for check in checks)
+        return GatewayLinks(
+            name, gateway.url, len(checks), held_count, checks[0].version, checks[0].certificate_expiry_s
+        )
+
+    def _remove_expired_links(self) -> None:
+        expiry_s = time.monotonic() - LINK_EXPIRY_S
+        while self._checks and self._checks[link_id := next(iter(self._checks))][0] < expiry_s:
+            del self._checks[link_id]

@@ -1,0 +1,245 @@
+"""A gateway worker's `CoreLink`, to any replica.
+
+Invariants:
+- It uses one replica at a time, and sends every open request again to the next. Each request is idempotent.
+- Tickets and reports are functions of the replicated state, so held downloads outlast the loss of a replica.
+- It has no more requests at a replica than that has granted. The others wait here.
+- It answers nothing from its own state, except with a refusal.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import random
+import ssl
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.server.channel import Channel
+from fedbandit.server.core_link import divide_window
+from fedbandit.server.gateway.config import ReplicaAddress
+from fedbandit.server.gateway.messages import GRANT_INTERVAL_S, MAX_FRAME_BYTES, Grant, Hello, WorkerLoad
+from fedbandit.server.hold_messages import HoldQuery
+from fedbandit.server.http import HELD_RESPONSE, HttpRequest, Respond, Response, encode_json_refusal, encode_refusal
+from fedbandit.server.routes import HEALTH_PATH, READY_PATH, build_text_response
+from fedbandit.server.shared_ranges import SharedRanges
+
+logger = logging.getLogger(__name__)
+
+CONNECT_TIMEOUT_S = 2.0
+MAX_SILENT_INTERVAL_COUNT = 6
+"""Intervals are counted, so that a busy or paused gateway does not leave a replica that works."""
+MAX_STALLED_INTERVAL_COUNT = 15
+"""Without a response to any request. A replica that is cut off from its peers goes on granting for several seconds."""
+MAX_TIMEOUT_FACTOR = 8
+"""Each timeout doubles both counts, because every replica may be slow."""
+STABLE_LINK_S = 10.0
+"""After this multiple of the factor, the factor is halved, and the worker tries its preferred replica again."""
+RETRY_DELAY_S = 0.05
+OUTAGE_RETRY_DELAY_S = 0.5
+MAX_OUTAGE_S = 4.0
+"""Without a replica for longer than an election, the gateway refuses every request, and its stores go elsewhere."""
+
+_UNAVAILABLE_RESPONSE = encode_refusal(Refusal(RefusalCode.UNAVAILABLE, "the gateway reaches no replica", 0.2))
+_NOT_FOUND_RESPONSE = encode_json_refusal(Refusal(RefusalCode.NOT_FOUND, "a gateway serves only stores"))
+
+
+class _Connection(Channel):
+    """Ignores every message after `end`."""
+
+    def __init__(self, address: ReplicaAddress, on_response: Callable[[int, Response], None]) -> None:
+        super().__init__(tuple[int, Response] | Grant, self._receive_message, max_sent_bytes=MAX_FRAME_BYTES)
+        self.address = address
+        self.end_reason = "the connection was closed"
+        self.grant = Grant(None)
+        self.has_answered = asyncio.Event()
+        self.silent_count = self.stalled_count = 0
+        self._on_response = on_response
+        self._shared_ranges = SharedRanges()
+
+    def end(self, reason: str) -> None:
+        if not self.closed.is_set():
+            self.end_reason = reason
+            self.closed.set()
+            self.close()
+        self.has_answered.set()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self.has_answered.set()
+
+    def data_received(self, data: bytes) -> None:
+        self.silent_count = 0
+        super().data_received(data)
+
+    def _receive_message(self, message: tuple[int, Response] | Grant) -> None:
+        if self.closed.is_set():
+            return
+        if isinstance(message, tuple):
+            self.stalled_count = 0
+            self._on_response(message[0], self._shared_ranges.restore_range(message[1]))
+        elif message.window is None:
+            self.end(message.refusal)
+        else:
+            self.grant = message
+            self.has_answered.set()
+
+
+class RemoteCoreLink:
+    def __init__(self, addresses: Sequence[ReplicaAddress], context: ssl.SSLContext, hello: Hello) -> None:
+        """The first of `addresses` is the preferred one."""
+        self.window = divide_window(1)
+        self._addresses, self._context, self._hello = addresses, context, hello
+        self._request_ids = itertools.count()
+        self._requests: dict[int, tuple[object, Respond]] = {}
+        self._unsent_ids: deque[int] = deque()
+        self._held_ids: set[int] = set()
+        self._connection: _Connection | None = None
+        self._errors: dict[ReplicaAddress, str] = {}
+        self._timeout_factor = 1
+        self._is_serving = False
+        self._core_cpu_s = 0.0
+
+    def forward(self, request: object, respond: Respond) -> None:
+        if type(request) is HttpRequest:
+            asyncio.get_running_loop().call_soon(respond, self._answer_route(request))
+        elif self._is_serving:
+            self._requests[request_id := next(self._request_ids)] = request, respond
+            if type(request) is HoldQuery:  # A recall must not wait behind a storm.
+                self._unsent_ids.appendleft(request_id)
+            else:
+                self._unsent_ids.append(request_id)
+            self._send_requests()
+        else:
+            asyncio.get_running_loop().call_soon(respond, _UNAVAILABLE_RESPONSE)
+
+    def get_queue_length(self) -> int:
+        return len(self._requests) - len(self._held_ids)
+
+    def get_held_count(self) -> int:
+        return len(self._held_ids)
+
+    def read_core_cpu_s(self) -> float:
+        return self._core_cpu_s
+
+    def report_load(self, measure_load: Callable[[], WorkerLoad]) -> None:
+        if self._connection is not None:
+            self._connection.send((0, measure_load()))
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        outage_timer = loop.call_soon(self._refuse_requests)
+        for address in itertools.cycle(self._addresses):
+            connection = await self._connect(address)
+            while connection is not None:
+                outage_timer.cancel()
+                connection = await self._use_connection(connection)
+                outage_timer = loop.call_later(MAX_OUTAGE_S, self._refuse_requests)
+            await asyncio.sleep((RETRY_DELAY_S if self._is_serving else OUTAGE_RETRY_DELAY_S) * random.random())
+
+    def _answer_route(self, request: HttpRequest) -> Response:
+        if request.path == HEALTH_PATH:
+            return build_text_response(200, "ok\n")
+        if request.path != READY_PATH:
+            return _NOT_FOUND_RESPONSE
+        if self._is_serving:
+            return build_text_response(200, "ready: gateway\n")
+        return build_text_response(503, "not ready: no replica accepts this gateway; its log has the causes\n")
+
+    async def _connect(self, address: ReplicaAddress) -> _Connection | None:
+        """Return a connection that has a grant."""
+        connection = _Connection(address, self._receive_response)
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                loop = asyncio.get_running_loop()
+                await loop.create_connection(lambda: connection, address.host, address.port, ssl=self._context)
+                connection.send((0, self._hello))
+                try:
+                    await connection.has_answered.wait()
+                except asyncio.CancelledError:
+                    connection.close()
+                    raise
+        except TimeoutError:
+            self._log_error(address, f"no answer within {CONNECT_TIMEOUT_S} s")
+        except OSError as error:
+            self._log_error(address, str(error) or type(error).__name__)
+        else:
+            if not connection.closed.is_set():
+                return connection
+            self._log_error(address, connection.end_reason)
+        return None
+
+    async def _use_connection(self, connection: _Connection) -> _Connection | None:
+        """Return once `connection` has ended, with a connection to the preferred replica if that has replaced it."""
+        logger.info("using the replica at %s", connection.address)
+        self._errors.pop(connection.address, None)
+        self._connection, self._is_serving = connection, True
+        self._held_ids.clear()
+        self._unsent_ids = deque(
+            sorted(self._requests, key=lambda each: type(self._requests[each][0]) is not HoldQuery)
+        )
+        replacement = asyncio.create_task(self._return_to_preferred(connection))
+        await self._watch_connection(connection)
+        self._connection = None
+        if replacement.done():
+            return replacement.result()
+        replacement.cancel()
+        self._log_error(connection.address, connection.end_reason)
+        return None
+
+    async def _watch_connection(self, connection: _Connection) -> None:
+        core_cpu_s = connection.grant.core_cpu_s
+        while not connection.closed.is_set():
+            self.window = connection.grant.window or self.window
+            self._core_cpu_s += max(0.0, connection.grant.core_cpu_s - core_cpu_s)
+            core_cpu_s = connection.grant.core_cpu_s
+            self._send_requests()
+            connection.silent_count += 1
+            connection.stalled_count = connection.stalled_count + 1 if self.get_queue_length() else 0
+            is_silent = connection.silent_count > MAX_SILENT_INTERVAL_COUNT * self._timeout_factor
+            if is_silent or connection.stalled_count > MAX_STALLED_INTERVAL_COUNT * self._timeout_factor:
+                connection.end("it is silent" if is_silent else "it answers no request")
+                self._timeout_factor = min(2 * self._timeout_factor, MAX_TIMEOUT_FACTOR)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(GRANT_INTERVAL_S):
+                    await connection.closed.wait()
+
+    async def _return_to_preferred(self, connection: _Connection) -> _Connection:
+        """Otherwise a rolling restart would leave most workers on one replica."""
+        while True:
+            await asyncio.sleep(STABLE_LINK_S * self._timeout_factor)
+            self._timeout_factor = max(1, self._timeout_factor // 2)
+            if connection.address != self._addresses[0] and (preferred := await self._connect(self._addresses[0])):
+                connection.end("the preferred replica has returned")
+                return preferred
+
+    def _log_error(self, address: ReplicaAddress, reason: str) -> None:
+        if self._errors.get(address) != reason:
+            self._errors[address] = reason
+            logger.warning("cannot use the replica at %s: %s", address, reason)
+
+    def _refuse_requests(self) -> None:
+        requests, self._requests, self._is_serving = self._requests, {}, False
+        self._held_ids.clear()
+        self._unsent_ids.clear()
+        for _, respond in requests.values():
+            respond(_UNAVAILABLE_RESPONSE)
+
+    def _send_requests(self) -> None:
+        unsent_ids = self._unsent_ids
+        while unsent_ids and self._connection is not None:
+            request = self._requests[unsent_ids[0]][0]
+            is_full = self.get_queue_length() - len(unsent_ids) >= self.window.request_count
+            if is_full and type(request) is not HoldQuery:
+                return
+            self._connection.send((unsent_ids.popleft(), request))
+
+    def _receive_response(self, request_id: int, response: Response) -> None:
+        if response.status == HELD_RESPONSE.status:
+            self._held_ids.add(request_id)
+        else:
+            self._held_ids.discard(request_id)
+            self._requests.pop(request_id)[1](response)
+        self._send_requests()

@@ -1,0 +1,50 @@
+import asyncio
+import socket
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.view import compute_tag
+from fedbandit.server.channel import Channel
+from fedbandit.server.http import Response
+from fedbandit.server.shared_ranges import SharedRanges, mark_shared_range
+
+MODELS = [bytes([index]) * (600 * (index + 1)) for index in range(5)]
+
+
+def build_response(prefix, model):
+    return mark_shared_range(Response(200, prefix + model + b"ledger"), model, compute_tag(model))
+
+
+@given(st.lists(st.tuples(st.binary(max_size=80), st.sampled_from(MODELS))), st.integers(0, 10_000))
+def test_receiver_restores_every_body_although_both_caches_evict(parts, max_bytes):
+    sender, receiver = SharedRanges(max_bytes), SharedRanges(max_bytes)
+    for response in (build_response(*each) for each in parts):
+        sent = decode_message(encode_message(sender.remove_range(response)), Response)
+        assert receiver.restore_range(sent) == response
+
+
+def test_model_is_sent_once():
+    sender, response = SharedRanges(), build_response(b"view", MODELS[4])
+    assert [len(sender.remove_range(response).body) for _ in range(3)] == [3_010, 10, 10]
+
+
+def test_channel_splits_a_batch_at_the_frame_limit():
+    async def send_batch():
+        received = asyncio.Queue()
+        sender, receiver = (
+            Channel(bytes, print, max_sent_bytes=100),
+            Channel(bytes, received.put_nowait, max_received_bytes=100),
+        )
+        for channel, connection in zip((sender, receiver), socket.socketpair(), strict=True):
+            await channel.connect(connection)
+        for message in messages:
+            sender.send(message)
+        result = [await received.get() for _ in messages]
+        sender.close()
+        await receiver.closed.wait()
+        return result
+
+    messages = [bytes(length) for length in range(90)]
+    assert asyncio.run(asyncio.wait_for(send_batch(), 60)) == messages
