@@ -85,6 +85,22 @@ def create_restricted_checkout(client: StoreClient) -> Checkout:
     return run_checkout
 
 
+def create_matched_checkout(client: StoreClient) -> Checkout:
+    """Each customer matches a random 40 of the offers."""
+    customers = itertools.cycle(
+        [
+            {offer_id: 1 + index % 3 for index, offer_id in enumerate(random.Random(seed).sample(OFFER_IDS, 40))}
+            for seed in range(1000)
+        ]
+    )
+
+    def run_checkout() -> None:
+        decision = client.select_offer(match_levels=next(customers))
+        client.record_outcome(decision.decision_id, draw_uniform() < RATES[decision.offer_id])
+
+    return run_checkout
+
+
 def create_river_checkout() -> Checkout:
     policy = UCB(delta=0.1, seed=0)
 
@@ -173,6 +189,7 @@ def compare_learners(deployment: Deployment, duration_s: float, repeat_count: in
         checkouts = {
             "fedbandit": create_fedbandit_checkout(client),
             "fedbandit-with-key-and-eligibility": create_restricted_checkout(client),
+            "fedbandit-with-40-matches": create_matched_checkout(client),
             "river": create_river_checkout(),
             "vowpalwabbit": create_vowpal_wabbit_checkout(),
             "mabwiser": create_mabwiser_checkout(),

@@ -1,6 +1,6 @@
 // A checkout terminal for Node.js 18 or later: node examples/terminal.mjs [AGENT_URL [STATE_PATH [BLOCKLIST_PATH]]]
 // It needs FEDBANDIT_AGENT_TOKEN if the agent has a token. docs/agent.md describes the rules that it follows.
-// The agent must be of release 0.3 or later.
+// The agent must be at least as new as this file.
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import http from "node:http";
@@ -10,6 +10,7 @@ import { dirname } from "node:path";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { inspect } from "node:util";
 
 const DECISION_TIMEOUT_MS = 100;
 const BACKGROUND_TIMEOUT_MS = 5000;
@@ -18,6 +19,9 @@ const READ_RETRY_DELAYS_MS = [50, 250];
 const CLOSE_TIMEOUT_S = 8;
 const MIN_BATCH_REPORT_COUNT = 16;
 const MAX_BATCH_REPORT_COUNT = 1000;
+const MAX_MATCH_LEVEL = 7;
+const MAX_LEVELS_BYTES = 900_000; // The agent refuses a body above 1 MiB.
+const OFFER_ID_PATTERN = /^\P{Surrogate}{1,64}$/u;
 const WALL_CLOCK_TOLERANCE_S = 5;
 const DECISION_ID_PATTERN = /^\P{Surrogate}{1,128}$/u; // The agent refuses a whole batch for one other ID.
 
@@ -55,14 +59,16 @@ export class Terminal {
     }
   }
 
-  async selectOffer(customerKey) {
+  // `matchLevels` is an object or a Map from offer IDs to levels from 0 to 7.
+  async selectOffer(customerKey, matchLevels) {
     if (customerKey != null && !(typeof customerKey === "string" && /^\P{Surrogate}+$/u.test(customerKey))) {
       throw new TypeError("customerKey must be a non-empty string, null or undefined");
     }
-    let decision = this.isConnected && (await this.#requestDecision(customerKey));
+    const levels = checkMatchLevels(matchLevels);
+    let decision = this.isConnected && (await this.#requestDecision(customerKey, levels));
     if (!decision) {
       await this.#reloadBlocklist().checkoutWait;
-      decision = this.#selectFromRanking();
+      decision = this.#selectFromRanking(levels);
     }
     await this.#rankingSave;
     const isUnsaved = this.#savedVersion !== undefined && isOlder(this.#savedVersion, decision.view_version);
@@ -74,7 +80,7 @@ export class Terminal {
     if (decisionId !== null && typeof decisionId !== "string") throw new TypeError("decisionId must be a string or null");
     if (typeof redeemed !== "boolean") throw new TypeError("redeemed must be true or false");
     if (decisionId === null || !DECISION_ID_PATTERN.test(decisionId)) return false;
-    this.#queuedReports.push({ decision_id: decisionId, redeemed });
+    this.#queuedReports.push({ decision_id: decisionId, redeemed, time_s: this.#estimateTimeS() });
     return true;
   }
 
@@ -135,10 +141,11 @@ export class Terminal {
     return true;
   }
 
-  async #requestDecision(customerKey) {
+  async #requestDecision(customerKey, levels) {
     const stream = this.#idleStreams.pop() ?? { id: drawHex(12), count: 0 };
     const [checkoutId, knownVersion] = [`c${stream.id}-${++stream.count}`, this.#ranking.view_version];
-    const [message, { timeoutMs }] = [{ customer_key: customerKey }, this.#options];
+    const message = { customer_key: customerKey, match_levels: levels && this.#limitLevels(levels) };
+    const { timeoutMs } = this.#options;
     try {
       const decision = await this.#callAgent("/v2/decisions", message, timeoutMs, { "checkout-id": checkoutId });
       if (isOlder(decision.view_version, knownVersion)) throw new Error("its view is older than the terminal's");
@@ -152,8 +159,22 @@ export class Terminal {
     }
   }
 
-  #selectFromRanking() {
-    const { offers, store_tag, view_version, allowed } = this.#ranking;
+  // A refused request would make the agent's count of checkouts depend on the levels. Unranked IDs are dropped first.
+  #limitLevels(levels) {
+    const rankedIds = new Set(this.#ranking.offers.map((each) => each.offer_id));
+    const entries = [...levels].filter(([offerId]) => OFFER_ID_PATTERN.test(offerId));
+    entries.sort(([first], [second]) => rankedIds.has(second) - rankedIds.has(first));
+    let byteCount = 0;
+    const fits = (entry) => (byteCount += Buffer.byteLength(JSON.stringify(entry))) <= MAX_LEVELS_BYTES;
+    return Object.fromEntries(entries.filter(fits));
+  }
+
+  #selectFromRanking(levels) {
+    const { store_tag, view_version, allowed, level_ranks = [], payloads = {} } = this.#ranking;
+    const getLevel = (offer) => levels?.get(offer.offer_id) ?? 0;
+    const offers = this.#ranking.offers
+      .map((offer, index) => ({ ...offer, rank: (levels && level_ranks[index]?.[getLevel(offer)]) ?? index }))
+      .sort((first, second) => first.rank - second.rank);
     const [minAgeS, isClockBehind] = this.#measureAge();
     const hasEnded = (offer) => offer.ends_in_s !== null && (isClockBehind || minAgeS >= offer.ends_in_s);
     const isBlocked = this.#isBlocked ?? (() => true);
@@ -161,13 +182,19 @@ export class Terminal {
     for (const offerId of this.#ranking.blockedIds ?? []) allowedIds.delete(offerId);
     const offer = offers.find((each) => !hasEnded(each) && allowedIds.has(each.offer_id) && !isBlocked(each.offer_id));
     const view_age_s = view_version && this.#ranking.view_age_s + minAgeS;
-    if (!offer) return { decision_id: null, offer_id: null, coupon_code: null, view_version, view_age_s };
+    if (!offer) return { decision_id: null, offer_id: null, coupon_code: null, payload: null, view_version, view_age_s };
     if (this.#offlineCount % 100 === 0) this.#offlinePrefix = `t${store_tag}${drawHex(5)}`;
     const index = this.#offlineCount++ % 100;
-    const decision_id = `${this.#offlinePrefix}-${index}:${offer.offer_id}`;
+    const decision_id = `${this.#offlinePrefix}-${index}${levels ? `.${getLevel(offer)}` : ""}:${offer.offer_id}`;
     const coupon_code = formatOfflineCouponCode(this.#offlinePrefix.slice(1), index);
-    this.#queuedReports.push({ decision_id });
-    return { decision_id, offer_id: offer.offer_id, coupon_code, view_version, view_age_s };
+    const payload = Object.hasOwn(payloads, offer.offer_id) ? payloads[offer.offer_id] : null;
+    this.#queuedReports.push({ decision_id, time_s: this.#estimateTimeS() });
+    return { decision_id, offer_id: offer.offer_id, coupon_code, payload, view_version, view_age_s };
+  }
+
+  // Returns the agent's campaign time, or undefined without a ranking.
+  #estimateTimeS() {
+    return this.#ranking.time_s && this.#ranking.time_s + this.#measureAge()[0];
   }
 
   // Returns the ranking's age, and whether it is only a lower bound, because the wall clock has gone back.
@@ -213,7 +240,9 @@ export class Terminal {
     return (await fs.promises.access(`${dirname(path)}/.`).catch(isMissingOrForbidden)) ? undefined : path;
   }
 
-  async #refreshRanking(timeoutMs, headers) {
+  async #refreshRanking(timeoutMs, extraHeaders) {
+    const { payloads, payloads_tag = "" } = this.#ranking;
+    const headers = { ...extraHeaders, "payloads-tag": payloads_tag };
     const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
     const knownCatalogueVersion = getCatalogueVersion(this.#ranking);
     const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers), this.#ranking];
@@ -224,7 +253,8 @@ export class Terminal {
     const [[instanceId, number], previousRevision] = [reply.offers_revision, previous.offers_revision];
     const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
     if (isOvertaken || isOlder(reply.view_version, previous.view_version)) return;
-    this.#ranking = { ...reply, offers: [...reply.offers, ...reply.substitute_offers], requestedS };
+    const offers = [...reply.offers, ...reply.substitute_offers];
+    this.#ranking = { ...reply, offers, payloads: reply.payloads ?? payloads, requestedS };
     if (describeRevision(reply) === describeRevision(previous)) return;
     this.#rankingSave = Promise.race([this.saveState(), sleep(this.#options.timeoutMs, false, { ref: false })]);
   }
@@ -287,6 +317,22 @@ export class Terminal {
     if (!response.ok) throw new Error((await response.json()).error);
     return response.json();
   }
+}
+
+// Returns a Map, or undefined for a checkout without levels.
+function checkMatchLevels(matchLevels) {
+  if (matchLevels == null) return undefined;
+  if (typeof matchLevels !== "object" || Array.isArray(matchLevels)) {
+    throw new TypeError(`matchLevels must be an object or a Map from offer IDs to levels, not ${inspect(matchLevels)}`);
+  }
+  const levels = new Map(matchLevels instanceof Map ? matchLevels : Object.entries(matchLevels));
+  for (const [offerId, level] of levels) {
+    if (typeof offerId !== "string") throw new TypeError(`the keys of matchLevels must be strings, not ${inspect(offerId)}`);
+    if (!Number.isInteger(level) || level < 0 || level > MAX_MATCH_LEVEL) {
+      throw new TypeError(`matchLevels[${inspect(offerId)}] must be an integer from 0 to 7, not ${inspect(level)}`);
+    }
+  }
+  return levels;
 }
 
 function buildHeaders() {

@@ -4,18 +4,29 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from fedbandit.client.match_levels import Product, compute_match_levels
     from fedbandit.client.results import Decision, OutcomeResult, StoreStatus
     from fedbandit.client.store_client import StoreClient
     from fedbandit.client.terminal.terminal_client import TerminalClient
 
-__all__ = ["Decision", "OutcomeResult", "StoreClient", "StoreStatus", "TerminalClient"]
+__all__ = [
+    "Decision",
+    "OutcomeResult",
+    "Product",
+    "StoreClient",
+    "StoreStatus",
+    "TerminalClient",
+    "compute_match_levels",
+]
 
 _MODULE_NAMES = {
     "Decision": "results",
     "OutcomeResult": "results",
+    "Product": "match_levels",
     "StoreClient": "store_client",
     "StoreStatus": "results",
     "TerminalClient": "terminal.terminal_client",
+    "compute_match_levels": "match_levels",
 }
 
 

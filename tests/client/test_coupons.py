@@ -16,7 +16,7 @@ from fedbandit.cli.main import main
 from fedbandit.client.coupons.coupon_codes import CODE_LENGTH, MAX_BLOCK_ENTRY_COUNT, Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import MAX_KEPT_COUNT, KeptOutcomes, read_kept_outcomes
 from fedbandit.client.coupons.settlement import read_settlement
-from fedbandit.client.decisions.offline_decisions import OfflineDecision, generate_id_stems
+from fedbandit.client.decisions.offline_decisions import OfflineDecision, format_decision_id, generate_id_stems
 from fedbandit.client.storage.records import Records
 from fedbandit.protocol.errors import InputError
 from tests.client.harness import STORE_ID, Coordinator, ManualClock, Store, create_config
@@ -89,7 +89,7 @@ def test_foreign_outcomes_survive_a_crash_and_change_no_request(tmp_path):
 
 
 def test_code_of_an_offline_decision_may_precede_its_report(store):
-    decision_id = next(generate_id_stems(compute_store_tag(STORE_ID))) + "apple"
+    decision_id = format_decision_id(next(generate_id_stems(compute_store_tag(STORE_ID))), "apple")
     code = Coupon.parse_reference(decision_id).code
     assert [store.client.record_outcome(code, True) for _ in range(2)] == ["recorded", "duplicate"]
     store.run_for(1)
@@ -101,7 +101,9 @@ def test_code_of_an_offline_decision_may_precede_its_report(store):
 
 
 def test_offline_decision_of_another_store_is_not_imported(store):
-    decision = OfflineDecision.parse_id(next(generate_id_stems(compute_store_tag("other"))) + "apple")
+    decision = OfflineDecision.parse_id(
+        format_decision_id(next(generate_id_stems(compute_store_tag("other"))), "apple")
+    )
     assert store.client.record_outcome(store.client.import_decision(decision), True) is OutcomeResult.FOREIGN
 
 

@@ -11,7 +11,7 @@ from fedbandit import Decision, OutcomeResult, StoreClient
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.coupons.coupon_codes import Coupon, draw_block_tags
 from fedbandit.client.decisions.decider import LEARNER_SAVE_INTERVAL_REAL_S
-from fedbandit.client.decisions.offline_decisions import OfflineDecision, generate_id_stems
+from fedbandit.client.decisions.offline_decisions import OfflineDecision, format_decision_id, generate_id_stems
 from fedbandit.client.decisions.open_decisions import MAX_ENTRY_COUNT, RETENTION_S
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.storage.database_reader import read_records
@@ -185,7 +185,7 @@ def test_evidence_keeps_its_date_across_a_downtime_of_five_days(store):
 
 def test_decisions_of_a_terminal_teach_the_learner_across_a_crash(store):
     for index, (stem, offer_id) in enumerate(zip(generate_id_stems(), OFFER_IDS * 400, strict=False)):
-        decision_id = store.client.import_decision(OfflineDecision.parse_id(stem + offer_id))
+        decision_id = store.client.import_decision(OfflineDecision.parse_id(format_decision_id(stem, offer_id)))
         store.client.record_outcome(decision_id, offer_id == "cheese" and index % 4 == 0)
     store.run_for(1)
     store.restart_after_crash()
@@ -250,7 +250,7 @@ def test_decision_log_has_no_customer_key(coordinator, tmp_path):
     store.client.close()
     common = {"time_s": pytest.approx(START_S, abs=1), "decision_id": decision.decision_id}
     assert [json.loads(line) for line in (tmp_path / "log.jsonl").read_text().splitlines()] == [
-        {"event": "decision", "offer_id": "apple", "is_shared": True, **common},
+        {"event": "decision", "offer_id": "apple", "is_shared": True, "match_level": None, **common},
         {"event": "outcome", "redeemed": True, **common},
     ]
 

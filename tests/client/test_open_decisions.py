@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedbandit import OutcomeResult
-from fedbandit.client.decisions.offer_codes import MAX_CODE, NO_OFFER_CODE, OfferCodes
+from fedbandit.client.decisions.offer_codes import MAX_CODE, NO_OFFER_CODE, RETIRED_CODE_COUNT, OfferCodes
 from fedbandit.client.decisions.offline_decisions import DECISIONS_PER_PREFIX, OfflineDecision
 from fedbandit.client.decisions.open_decisions import RETENTION_S, OpenDecisions
 from fedbandit.client.storage.records import Records, Section
@@ -107,7 +107,7 @@ def test_offer_codes_are_distinct_and_stable_through_reuse_and_restarts():
         offer_codes.set_offers([*(f"{revision}-{index}" for index in range(9_999)), "apple"])
         offer_codes.save_state(saved)
         codes = set(offer_codes.codes.values())
-        assert len(codes) == 10_000
+        assert len(codes) == len(offer_codes.codes) == 10_000 + min(9_999 * revision, RETIRED_CODE_COUNT)
         assert min(codes) > NO_OFFER_CODE and max(codes) <= MAX_CODE
         kept_codes.add(offer_codes.codes["apple"])
     assert len(kept_codes) == 1

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
-from fedbandit.client.decisions.offline_decisions import OfflineDecision, generate_id_stems
+from fedbandit.client.decisions.offline_decisions import OfflineDecision, format_decision_id, generate_id_stems
 from fedbandit.client.decisions.window_history import WindowHistory
 from fedbandit.client.storage.records import Records
 from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpsertOffers
@@ -42,7 +42,7 @@ def test_history_has_the_longest_window_since_each_time(changes):
 
 
 def test_offline_coupon_is_a_duplicate_for_as_long_as_another_store_exports_it(store):
-    decision_id = next(generate_id_stems(compute_store_tag(STORE_ID))) + "apple"
+    decision_id = format_decision_id(next(generate_id_stems(compute_store_tag(STORE_ID))), "apple")
     store.client.import_decision(OfflineDecision.parse_id(decision_id))
     store.skip_time(34 * DAY_S)
     assert store.client.record_outcome(code := Coupon.parse_reference(decision_id).code, True) == "recorded"

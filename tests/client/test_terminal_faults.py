@@ -677,7 +677,8 @@ const restarted = new Terminal({ url, statePath: "terminal.json" });
 Object.assign(fs, { existsSync, readFileSync });
 console.log(String(await restarted.saveState()));
 const { reports, ranking } = JSON.parse(readFileSync("terminal.json"));
-assert.deepEqual([reports, ranking.offers.length], [[{ decision_id: decision.decision_id, redeemed: true }], 3]);
+const report = { decision_id: decision.decision_id, redeemed: true, time_s: reports[0].time_s };
+assert.deepEqual([reports, ranking.offers.length], [[report], 3]);
 """
     assert run_javascript(agent, tmp_path, f'let url = "{agent.url}", errorCount = {error_count};{script}') == can_save
 

@@ -29,7 +29,7 @@ encoding_option = click.option(
 decimal_mark_option = click.option(
     "--decimal-mark", type=click.Choice([".", ","]), help="Needed only for a value such as 1.234."
 )
-_date_order_option = click.option(
+date_order_option = click.option(
     "--date-order", type=click.Choice(DATE_ORDERS), help="Needed only for a date such as 01/02/2027."
 )
 _time_zone_option = click.option(
@@ -45,7 +45,7 @@ _time_zone_option = click.option(
 
 def add_date_options(command: Callable[..., None]) -> Callable[..., None]:
     """Add the parameters `date_order` and `time_zone`. Every command that reads a date has them."""
-    return _date_order_option(_time_zone_option(command))
+    return date_order_option(_time_zone_option(command))
 
 
 def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:

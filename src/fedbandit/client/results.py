@@ -9,12 +9,14 @@ from fedbandit.protocol.view import ViewVersion
 
 
 class Decision(msgspec.Struct, frozen=True, gc=False):
-    """`decision_id` and `offer_id` are None if no offer is eligible, and the other two before the first view."""
+    """`decision_id` and `offer_id` are None if no offer is eligible, and the next two before the first view."""
 
     decision_id: str | None
     offer_id: str | None
     view_version: ViewVersion | None
     view_age_s: float | None
+    payload: str | None = None
+    """The offer's, or None if it has none."""
 
     @property
     def coupon_code(self) -> str | None:

@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import closing
 from pathlib import Path
 from types import TracebackType
@@ -26,6 +26,7 @@ from fedbandit.client.decisions.decision_log import DecisionLog
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.http.transport import HttpsTransport, Transport, TransportError
 from fedbandit.client.offers import blocklist
+from fedbandit.client.offers.terminal_ranking import TerminalRanking
 from fedbandit.client.process_hooks import ForkedError, ProcessHooks, check_monkey_patches
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
 from fedbandit.client.storage.copy_detector import CopyDetector
@@ -157,6 +158,7 @@ class StoreClient:
         eligible_offer_ids: Collection[str] | None = None,
         customer_key: str | None = None,
         *,
+        match_levels: Mapping[str, int] | None = None,
         is_private: bool = False,
         checkout_id: str | None = None,
     ) -> Decision:
@@ -167,13 +169,16 @@ class StoreClient:
                 They may depend on outcomes or on the offers served earlier only if `is_private` is set.
             customer_key: A stable identifier of the customer. With it, the budget covers all of that customer's
                 visits to this store. Without it, the budget covers one checkout per increment.
+            match_levels: By offer ID, a label from 0 to 7 for how this customer matches the offer, such as from
+                `compute_match_levels`. An absent offer has level 0, and unknown IDs are ignored.
             is_private: Keeps the checkout out of every increment. It must itself depend on no outcome, offer or
                 eligibility: for "never the same coupon twice", set it for each customer who has visited before.
             checkout_id: A terminal's ID of the checkout, which the agent passes for `withdraw_checkout`.
         """
         if self._process.is_inherited:  # A call of `check_owner` takes 1% of a decision.
             raise ForkedError
-        return self._decider.select_offer(check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id))
+        checkout = check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id, match_levels)
+        return self._decider.select_offer(checkout)
 
     def select_offers(
         self,
@@ -181,6 +186,7 @@ class StoreClient:
         eligible_offer_ids: Collection[str] | None = None,
         customer_key: str | None = None,
         *,
+        match_levels: Mapping[str, int] | None = None,
         is_private: bool = False,
         checkout_id: str | None = None,
     ) -> list[Decision]:
@@ -189,7 +195,7 @@ class StoreClient:
         Print them in the order returned. `count` must depend on no outcome and no eligibility.
         """
         decisions = self.decide_receipt(
-            count, check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id)
+            count, check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id, match_levels)
         )
         return [decision for decision in decisions if decision.offer_id is not None]
 
@@ -215,10 +221,15 @@ class StoreClient:
             return OutcomeResult.UNKNOWN
         return self._decider.record_outcome(decision_id, redeemed)
 
-    def import_decision(self, decision: OfflineDecision) -> str:
+    def import_outcome(self, decision_id: str, redeemed: bool, time_s: float | None) -> OutcomeResult:
+        """`record_outcome` for a terminal's report. `time_s` is the campaign time at which the terminal took it."""
+        self._process.check_owner()
+        return self._decider.record_outcome(decision_id, redeemed, time_s)
+
+    def import_decision(self, decision: OfflineDecision, time_s: float | None = None) -> str:
         """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`."""
         self._process.check_owner()
-        return self._decider.import_decision(decision)
+        return self._decider.import_decision(decision, time_s)
 
     def withdraw_checkout(self, checkout_id: str) -> None:
         """Forget the decisions of a checkout whose terminal got no reply in time, or refuse it if it is yet to come."""
@@ -247,6 +258,10 @@ class StoreClient:
         """Return the active offers, best first. The order depends on raw outcomes, so it must stay in the store."""
         self._process.check_owner()
         return self._decider.get_ranking()
+
+    def get_terminal_ranking(self) -> TerminalRanking:
+        self._process.check_owner()
+        return self._decider.get_terminal_ranking()
 
     def get_substitute_offers(self) -> list[RankedOffer]:
         """Return what a holdout serves while none of its fixed offers is active, in random order."""

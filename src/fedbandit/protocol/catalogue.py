@@ -11,11 +11,13 @@ from msgspec.structs import replace
 from fedbandit.protocol.limits import (
     DEFAULT_OUTCOME_WINDOW_S,
     MAX_OFFER_COUNT,
+    MAX_PAYLOAD_LENGTH,
     MAX_SEGMENT_COUNT,
     MAX_TIME_S,
     MIN_VIEW_AGE_LIMIT_S,
     Count,
     Identifier,
+    LevelLifts,
     Name,
     OfferValue,
     Seconds,
@@ -38,6 +40,8 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     """The only segments that serve the offer. Empty for all."""
     prior_rate: Annotated[float, msgspec.Meta(gt=0, lt=1)] | None = None
     """The operator's expectation of the redemption rate, which evidence overrules."""
+    payload: Annotated[str, msgspec.Meta(max_length=MAX_PAYLOAD_LENGTH)] = ""
+    """The operator's text, such as what a terminal prints. Each decision returns it unchanged."""
 
     def __post_init__(self) -> None:
         if self.end_s is not None and self.end_s <= self.start_s:
@@ -81,6 +85,8 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     """Only in a store's catalogue: the store selects uniformly among the active offers, and shares nothing."""
     fixed_offer_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = ()
     """Only in a holdout's catalogue, for `limit_substitutes`."""
+    level_lifts: LevelLifts = ()
+    """By match level, the operator's expectation of the relative redemption rates, which evidence overrules."""
 
     def __post_init__(self) -> None:
         for offer_id, count in Counter(offer.offer_id for offer in self.offers).most_common(1):

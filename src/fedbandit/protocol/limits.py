@@ -8,6 +8,11 @@ MAX_REQUEST_BYTES = 128 * 1024
 MAX_REPLY_BYTES = 8 * 1024 * 1024
 MAX_ID_LENGTH = 64
 MAX_NAME_LENGTH = 200
+MAX_PAYLOAD_LENGTH = 2_000
+MATCH_LEVEL_COUNT = 8
+NO_MATCH_LEVEL = MATCH_LEVEL_COUNT
+"""Of a decision whose checkout had no match levels, which differs from level 0."""
+MIN_LEVEL_LIFT, MAX_LEVEL_LIFT = 0.001, 1000.0
 MAX_OFFERS_PER_INCREMENT = 1_000
 MAX_INCREMENTS_PER_RESEND = 32
 MAX_OFFER_COUNT = 10_000
@@ -40,6 +45,9 @@ Identifier = Annotated[str, Meta(min_length=1, max_length=MAX_ID_LENGTH, pattern
 Version = Annotated[str, Meta(pattern=r"\A[0-9][0-9A-Za-z.+!-]{0,31}\Z")]
 Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
+LevelLifts = Annotated[
+    tuple[Annotated[float, Meta(ge=MIN_LEVEL_LIFT, le=MAX_LEVEL_LIFT)], ...], Meta(max_length=MATCH_LEVEL_COUNT)
+]
 DecisionCount = Annotated[int, Meta(ge=0, le=MAX_DECISION_COUNT)]
 SequenceNumber = Annotated[int, Meta(ge=1, le=2**31 - 1)]
 Cost = Annotated[int, Meta(ge=1, le=2**53)]

@@ -9,6 +9,7 @@ from fedbandit.spreadsheets.table import Row
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[Ee]\+\d+")
 _TEXT_MARKER = re.compile(r"['\u2018\u2019].*|=\".*\"")
 _ESCAPED_FORMULA = re.compile(r"'[=+\-@]")
+_FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
 _LIST_ITEM = re.compile(r'[,;|]\s*("(?:[^"]|"")*"(?=\s*(?:[,;|]|$))|[^,;|]*)')
 _LIST_SYNTAX = re.compile('[,;|"]')
@@ -47,6 +48,15 @@ def parse_identifiers(text: str) -> list[str]:
 
 def format_identifiers(identifiers: Iterable[str]) -> str:
     return "|".join('"' + each.replace('"', '""') + '"' if _LIST_SYNTAX.search(each) else each for each in identifiers)
+
+
+def escape_formula(cell: object) -> object:
+    """Prefix an apostrophe to text that a spreadsheet program would evaluate."""
+    return f"'{cell}" if isinstance(cell, str) and cell.lstrip(" ").startswith(_FORMULA_PREFIXES) else cell
+
+
+def unescape_formula(text: str) -> str:
+    return text[1:] if _ESCAPED_FORMULA.match(text) else text
 
 
 def is_total_label(text: str) -> bool:

@@ -5,14 +5,15 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import closing
+from datetime import datetime
 from http.client import HTTPConnection
 from pathlib import Path
 
 import click
 
-from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
+from fedbandit.cli.csv_options import INPUT_FILE, date_order_option, decimal_mark_option, encoding_option
 from fedbandit.client.agent import api
-from fedbandit.client.coupons import settlement
+from fedbandit.client.coupons import settlement, totals_files
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
 from fedbandit.client.decisions.decision_log import read_decision_log_path
@@ -35,7 +36,7 @@ _config_argument = click.argument(
 
 @click.group()
 def command() -> None:
-    """Bring the outcomes of coupons to the stores that printed them. The coordinator takes no part."""
+    """Settle coupons between stores, and count them for billing. The coordinator takes no part."""
 
 
 @command.command("export")
@@ -119,6 +120,50 @@ def import_coupons(
         f"Coupons: {counts[OutcomeResult.RECORDED]:,} recorded, {counts[OutcomeResult.DUPLICATE]:,} already recorded, "
         f"{counts[OutcomeResult.UNKNOWN]:,} unknown or expired, {skipped_count:,} of other stores."
     )
+
+
+@command.command("totals")
+@click.argument("paths", metavar="[STORE_TOML | FILE.csv]...", type=INPUT_FILE, nargs=-1)
+@click.option(
+    "--by",
+    "key_names",
+    type=click.Choice(totals_files.KEY_NAMES),
+    multiple=True,
+    help="Sum by these columns; repeatable. [default: date and offer_id, and for stores also store_id]",
+)
+@click.option("--first-day", type=click.DateTime(["%Y-%m-%d"]), metavar="DATE", help="Such as 2027-03-01.")
+@click.option("--last-day", type=click.DateTime(["%Y-%m-%d"]), metavar="DATE", help="It is included.")
+@encoding_option
+@decimal_mark_option
+@date_order_option
+def print_totals(
+    paths: tuple[Path, ...],
+    key_names: tuple[str, ...],
+    first_day: datetime | None,
+    last_day: datetime | None,
+    encoding: str,
+    decimal_mark: str | None,
+    date_order: str | None,
+) -> None:
+    """Print a store's exact daily prints and redemptions per offer as CSV, or sum such files.
+
+    The store may be running. The totals have no noise, so they are outside the privacy budget.
+    """
+    if first_day and last_day and last_day < first_day:
+        raise click.UsageError(f"--last-day {last_day.date()} is before --first-day {first_day.date()}")
+    paths = tuple({path.resolve(): path for path in paths or [Path("store.toml")]}.values())
+    has_files = any(path.suffix != ".toml" for path in paths)
+    key_names = tuple(dict.fromkeys(key_names)) or totals_files.KEY_NAMES[has_files:]
+    totals = totals_files.TotalsSum(key_names, *(each.date() if each else None for each in (first_day, last_day)))
+    for path in paths:
+        if path.suffix == ".toml":
+            config, state_directory = load_store_config(path)
+            totals.add_rows(path, totals_files.read_store_rows(config.store_id, state_directory))
+        else:
+            totals.add_rows(path, totals_files.read_file_rows(path, CsvOptions(encoding, decimal_mark, date_order)))
+    click.echo(totals.format_csv(), nl=False)
+    if has_files:
+        click.echo(f"Summed {len(paths):,} files, which name {totals.store_count:,} stores.", err=True)
 
 
 def _find_decision_log(state_directory: Path) -> Path | None:

@@ -3,14 +3,15 @@
 import ipaddress
 import math
 import re
-from typing import Annotated
+from collections.abc import Mapping
+from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
 
 from fedbandit.client import arguments
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress
-from fedbandit.protocol.limits import MAX_ID_LENGTH, MAX_OFFER_COUNT
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_CATALOGUE_BYTES, MAX_ID_LENGTH, MAX_OFFER_COUNT, Seconds
 from fedbandit.protocol.view import ViewVersion
 
 DECISIONS_PATH = "/v2/decisions"
@@ -23,8 +24,10 @@ DEPARTURES_PATH = "/v2/departures"
 STATUS_PATH = "/v2/status"
 HEALTH_PATH = "/healthz"
 METRICS_PATH = "/metrics"
+OPENAPI_PATH = "/openapi.json"
 
 CHECKOUT_ID_HEADER = "Checkout-Id"
+PAYLOADS_TAG_HEADER = "Payloads-Tag"
 TERMINAL_ID_HEADER = "Terminal-Id"
 TERMINAL_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
@@ -35,13 +38,15 @@ MAX_BODY_BYTES = 1024 * 1024
 MAX_ENCODED_ID_BYTES = 6 * MAX_ID_LENGTH + 3
 MAX_OFFER_LIST_BYTES = MAX_OFFER_COUNT * (MAX_ENCODED_ID_BYTES + 64)
 """A whole catalogue. A `RankedOffer` adds under 64 bytes to its ID."""
-MAX_REPLY_BYTES = 2 * MAX_OFFER_LIST_BYTES + MAX_BODY_BYTES
-"""`Ranking` and `AllowedOffers` each have two lists of offers."""
+MAX_REPLY_BYTES = 2 * MAX_OFFER_LIST_BYTES + 6 * MAX_CATALOGUE_BYTES + MAX_BODY_BYTES
+"""A `Ranking` has two lists of offers, and the payloads. JSON escapes a byte in at most 6."""
 MAX_REPORT_COUNT = 1_000
 MAX_DECISION_ID_LENGTH = 128
 IDLE_TIMEOUT_S = 120.0
 
 DecisionId = Annotated[str, Meta(max_length=MAX_DECISION_ID_LENGTH)]
+_MATCH_LEVELS_SCHEMA = {"additionalProperties": {"type": "integer", "minimum": 0, "maximum": MATCH_LEVEL_COUNT - 1}}
+"""`check_checkout` enforces it, because the decoder's error would name neither the offer nor the value."""
 OffersRevision = tuple[str, int]
 """The agent's process, and a number that rises whenever its active offers or their ends may have changed."""
 
@@ -58,15 +63,18 @@ def is_local_peer(peer_host: str, own_host: str) -> bool:
     return peer_host == own_host or is_loopback_host(peer_host.removeprefix("::ffff:"))
 
 
-class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Checkout(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """An unknown field is refused, because a misspelled `customer_key` would weaken the privacy guarantee."""
 
     eligible_offer_ids: Annotated[list[str], Meta(max_length=MAX_OFFER_COUNT)] | None = None
     customer_key: str | None = None
     is_private: bool = False
+    match_levels: Annotated[dict[str, Any], Meta(extra_json_schema=_MATCH_LEVELS_SCHEMA)] | None = None
 
     def check_arguments(self, checkout_id: str | None) -> arguments.Checkout:
-        return arguments.check_checkout(self.eligible_offer_ids, self.customer_key, self.is_private, checkout_id)
+        return arguments.check_checkout(
+            self.eligible_offer_ids, self.customer_key, self.is_private, checkout_id, self.match_levels
+        )
 
 
 class ReceiptCheckout(Checkout, frozen=True, kw_only=True):
@@ -83,11 +91,11 @@ class Receipt(msgspec.Struct, frozen=True):
     """Also without `decisions`, so that no refresh depends on eligibility."""
 
 
-class DecisionReply(Decision, frozen=True):
+class DecisionReply(Decision, frozen=True, kw_only=True):
     offers_revision: OffersRevision
 
     def convert_to_receipt(self) -> Receipt:
-        decision = Decision(self.decision_id, self.offer_id, self.view_version, self.view_age_s)
+        decision = Decision(self.decision_id, self.offer_id, self.view_version, self.view_age_s, self.payload)
         return Receipt([decision], self.offers_revision, self.view_version)
 
 
@@ -102,11 +110,13 @@ class OutcomeReply(msgspec.Struct, frozen=True):
     result: OutcomeResult
 
 
-class Report(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+class Report(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     """An outcome, or with `redeemed` None, a terminal's own decision or the ID of a checkout that it withdraws."""
 
     decision_id: DecisionId
     redeemed: bool | None = None
+    time_s: Seconds | None = None
+    """When it happened, by the ranking's `time_s`. It decides only the day in the store's totals."""
 
 
 class Reports(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -143,6 +153,13 @@ class Ranking(msgspec.Struct, frozen=True):
     """Above `view_version` while the agent obeys recalls from a view that it has not saved."""
     is_local: bool = False
     """Whether the request came from the agent's machine, whichever name it used."""
+    level_ranks: list[Annotated[list[int], Meta(min_length=MATCH_LEVEL_COUNT)]] = []
+    """For each of `offers`, its rank at each match level. The lowest is the best. Empty if levels do not matter."""
+    payloads: dict[str, str] | None = None
+    """By offer ID. None in the reply to a request that has stated `payloads_tag`."""
+    payloads_tag: Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
+    time_s: Seconds | None = None
+    """The agent's campaign time."""
 
     @property
     def catalogue_version(self) -> ViewVersion | None:
@@ -167,6 +184,14 @@ class Ranking(msgspec.Struct, frozen=True):
         allowed = AllowedOffers(None, self.all_offers) if self.allowed_offers is msgspec.UNSET else self.allowed_offers
         allowed_ids = set(list_ids(allowed.offers)) - allowed.blocked_offer_ids - blocked_ids
         return list_allowed_ids(self.offers) or list_allowed_ids(self.substitute_offers)
+
+    def sort_by_levels(self, offer_ids: list[str], match_levels: Mapping[str, int]) -> list[str]:
+        """`offer_ids` is a result of `list_active_ids`."""
+        ranks = {
+            offer.offer_id: level_ranks[match_levels.get(offer.offer_id, 0)]
+            for offer, level_ranks in zip(self.offers, self.level_ranks, strict=False)
+        }
+        return sorted(offer_ids, key=lambda offer_id: ranks.get(offer_id, 0))
 
     def has_same_limits(self, other: "Ranking") -> bool:
         """Compare `allowed_offers`, whose ends vary with the duration of each request."""

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from fedbandit.client.agent import api, metrics
+from fedbandit.client.agent import api, metrics, openapi
 from fedbandit.client.agent.connection_table import ConnectionTable
 from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.arguments import ClosedError
@@ -101,14 +101,14 @@ def _record_reports(client: StoreClient, request: _Request) -> api.ReportsReply:
     for report in msgspec.json.decode(request.body, type=api.Reports).reports:
         if report.redeemed is None and CHECKOUT_ID_PATTERN.fullmatch(report.decision_id):
             client.withdraw_checkout(report.decision_id)
-        decision_id = _resolve_id(client, report.decision_id)
-        results.append(None if report.redeemed is None else client.record_outcome(decision_id, report.redeemed))
+        decision_id, redeemed = _resolve_id(client, report.decision_id, report.time_s), report.redeemed
+        results.append(None if redeemed is None else client.import_outcome(decision_id, redeemed, report.time_s))
     return api.ReportsReply(results, client.get_save_progress())
 
 
-def _resolve_id(client: StoreClient, decision_id: str) -> str:
+def _resolve_id(client: StoreClient, decision_id: str, time_s: float | None = None) -> str:
     decision = OfflineDecision.parse_id(decision_id)
-    return decision_id if decision is None else client.import_decision(decision)
+    return decision_id if decision is None else client.import_decision(decision, time_s)
 
 
 def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
@@ -116,9 +116,10 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
         request.terminals.record_contact(terminal_id)
     offers_revision, recall_version = client.get_offers_revision(), client.get_recall_version()
     status, blocklist_path = client.get_status(), str(client.state_directory / blocklist.FILE_NAME)
-    store_tag = compute_store_tag(status.store_id)
+    store_tag, ranking = compute_store_tag(status.store_id), client.get_terminal_ranking()
+    has_payloads = request.headers.get(api.PAYLOADS_TAG_HEADER) == ranking.payloads.tag
     return api.Ranking(
-        client.get_ranking(),
+        ranking.offers,
         status.view_version,
         status.view_age_s,
         blocklist_path,
@@ -126,9 +127,13 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
         client.get_save_progress(),
         status.storage_error,
         offers_revision,
-        client.get_substitute_offers(),
+        ranking.substitute_offers,
         recall_version=recall_version,
         is_local=request.is_local,
+        level_ranks=ranking.rank_levels(),
+        payloads=None if has_payloads else ranking.payloads.by_offer_id,
+        payloads_tag=ranking.payloads.tag,
+        time_s=ranking.time_s,
     )
 
 
@@ -151,6 +156,10 @@ def _check_health(client: StoreClient, request: _Request) -> dict[str, str]:
     return {"status": "ok"}
 
 
+def _describe_api(client: StoreClient, request: _Request) -> dict[str, Any]:
+    return openapi.build_document(tuple((path, method) for path, (method, _) in _ROUTES.items()))
+
+
 _ROUTES: dict[str, tuple[str, Callable[[StoreClient, _Request], object]]] = {
     api.DECISIONS_PATH: ("POST", _select_offer),
     api.RECEIPTS_PATH: ("POST", _select_offers),
@@ -162,6 +171,7 @@ _ROUTES: dict[str, tuple[str, Callable[[StoreClient, _Request], object]]] = {
     api.STATUS_PATH: ("GET", lambda client, request: client.get_status()),
     api.HEALTH_PATH: ("GET", _check_health),
     api.METRICS_PATH: ("GET", lambda client, request: metrics.format_metrics(client.get_status())),
+    api.OPENAPI_PATH: ("GET", _describe_api),
 }
 
 

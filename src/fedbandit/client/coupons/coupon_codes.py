@@ -2,7 +2,7 @@
 
     8 characters: the store's tag   8: the block's random tag   3: offline flag and index   1: check digit
 
-Invariant: a code and a decision ID determine each other, except for the offer that an offline decision's ID names.
+Invariant: a code and a decision ID determine each other, except for the offer and the match level in an offline ID.
 """
 
 import hashlib
@@ -21,8 +21,8 @@ _TO_PYTHON_DIGITS = str.maketrans(_ALPHABET + "OIL", "0123456789ABCDEFGHIJKLMNOP
 _DIGIT_PAIRS = [first + second for first in _ALPHABET for second in _ALPHABET]
 _FIELD_POLYNOMIAL = 0b100101
 """x^5 + x^2 + 1, which is primitive over GF(2)."""
-_ID_PATTERN = re.compile(rf"(t?)([0-9a-f]{{{2 * TAG_LENGTH}}})-(0|[1-9][0-9]{{0,4}})(:.+)?")
-DECISION_ID_PATTERN = re.compile(r"t?[0-9a-f]{16,20}-[0-9]+(:.+)?")
+_ID_PATTERN = re.compile(rf"(t?)([0-9a-f]{{{2 * TAG_LENGTH}}})-(0|[1-9][0-9]{{0,4}})((\.[0-7])?:.+)?")
+DECISION_ID_PATTERN = re.compile(r"t?[0-9a-f]{16,20}-[0-9]+((\.[0-7])?:.+)?")
 """Also matches the IDs that have no code."""
 
 

@@ -11,7 +11,9 @@ import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
-from fedbandit.client.arguments import Checkout, ClosedError
+import numpy as np
+
+from fedbandit.client.arguments import Checkout, ClosedError, get_match_level
 from fedbandit.client.budget.accountant import Accountant
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import KeptOutcomes
@@ -19,10 +21,12 @@ from fedbandit.client.decisions.decision_log import DecisionLog
 from fedbandit.client.decisions.last_checkouts import LastCheckouts
 from fedbandit.client.decisions.offer_codes import OfferCodes
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
-from fedbandit.client.decisions.open_decisions import OpenDecisions
+from fedbandit.client.decisions.open_decisions import OFFLINE_RETENTION_S, OpenDecisions
 from fedbandit.client.decisions.shared_decisions import SharedDecision, SharedDecisions
 from fedbandit.client.decisions.traffic import Traffic
 from fedbandit.client.offers.blocklist import Blocklist
+from fedbandit.client.offers.payloads import Payloads
+from fedbandit.client.offers.terminal_ranking import TerminalRanking
 from fedbandit.client.offers.views import DecodedView, LatestCatalogue
 from fedbandit.client.offers.withholding import Withholding, restrict_catalogue
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer
@@ -33,6 +37,7 @@ from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, NO_MATCH_LEVEL
 from fedbandit.protocol.view import ViewVersion
 
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
@@ -94,6 +99,7 @@ class Decider:
         self._last_checkouts = LastCheckouts(saved)
         self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unsealed=is_original)
+        self._open.campaign_offset_s = timeline.campaign_offset_s
         self._replay_events()
         self._advance_learner(timeline.get_campaign_s())
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
@@ -128,7 +134,9 @@ class Decider:
         with self._lock:
             now_s, checkout_id = self._timeline.get_elapsed_s(), checkout.checkout_id
             decision = self._decide_checkout(checkout, now_s)
-            self._events.append(DecisionEvent(now_s, decision.decision_id, decision.offer_id, checkout_id))
+            offer_id, levels = decision.offer_id, checkout.match_levels
+            level = NO_MATCH_LEVEL if levels is None else get_match_level(levels, offer_id)
+            self._events.append(DecisionEvent(now_s, decision.decision_id, offer_id, checkout_id, level))
             if checkout_id is not None:
                 self._last_checkouts.add_checkout(checkout_id, [decision])
             if self._is_closed:  # By a signal handler, whose snapshot may lack the decision.
@@ -149,13 +157,18 @@ class Decider:
             candidates = dict.fromkeys(self._public_ranking)
             if checkout.eligible_offer_ids is not None:
                 candidates = {each: None for each in candidates if each in checkout.eligible_offer_ids}
-            offer_id, decisions = first.offer_id, [first]
+            offer_id, decisions, levels = first.offer_id, [first], checkout.match_levels
             for _ in range(count - 1):  # Also without candidates, so that no block's size depends on eligibility.
                 candidates.pop(offer_id or "", None)
-                offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates)
-                decisions.append(self._add_decision(offer_id, now_s, is_shared=False))
+                offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates, levels)
+                decisions.append(self._add_decision(offer_id, now_s, False, levels))
             self._events.extend(
-                [DecisionEvent(now_s, each.decision_id, each.offer_id, checkout_id) for each in decisions]
+                [
+                    DecisionEvent(
+                        now_s, each.decision_id, each.offer_id, checkout_id, get_match_level(levels, each.offer_id)
+                    )
+                    for each in decisions
+                ]
             )
             if checkout_id is not None:
                 self._last_checkouts.add_checkout(checkout_id, decisions)
@@ -169,24 +182,26 @@ class Decider:
                 raise ClosedError
             self._withdraw_checkout(checkout_id, self._timeline.get_elapsed_s())
 
-    def record_outcome(self, reference: str, redeemed: bool) -> OutcomeResult:
-        """`reference` is a decision ID or a coupon code, of any store."""
+    def record_outcome(self, reference: str, redeemed: bool, time_s: float | None = None) -> OutcomeResult:
+        """`reference` is a decision ID or a coupon code, of any store. `time_s` is a terminal's campaign time."""
         with self._lock:
             if self._is_closed:
                 raise ClosedError
             now_s = self._timeline.get_elapsed_s()
-            result = self._record_own_outcome(reference, redeemed, now_s)
+            age_s = 0.0 if time_s is None else self._compute_age_s(time_s)
+            result = self._record_own_outcome(reference, redeemed, now_s, age_s)
             if result is _UNKNOWN:
-                result = self._record_coupon_outcome(reference, redeemed, now_s)
+                result = self._record_coupon_outcome(reference, redeemed, now_s, age_s)
             if self._is_closed:  # By a signal handler, whose snapshot may lack the outcome.
                 raise ClosedError
             return result
 
-    def import_decision(self, decision: OfflineDecision) -> str:
+    def import_decision(self, decision: OfflineDecision, time_s: float | None = None) -> str:
         with self._lock:
             if self._is_closed:
                 raise ClosedError
-            return self._import_decision(decision, self._timeline.get_elapsed_s())
+            age_s = 0.0 if time_s is None else self._compute_age_s(time_s)
+            return self._import_decision(decision, self._timeline.get_elapsed_s(), age_s)
 
     def get_ranking(self) -> list[RankedOffer]:
         with self._lock:
@@ -195,6 +210,12 @@ class Decider:
             ranking = self._public_ranking if self._is_holdout else self._learner.ranking.sort_offers()
             offers = [self._offers[offer_id] for offer_id in ranking]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
+
+    def get_terminal_ranking(self) -> TerminalRanking:
+        with self._lock:
+            offers, time_s = self.get_ranking(), self._timeline.get_campaign_s()
+            scores = np.zeros((0, MATCH_LEVEL_COUNT))
+            return TerminalRanking(offers, scores, self.get_substitute_offers(), self._payloads, time_s)
 
     def get_substitute_offers(self) -> list[RankedOffer]:
         catalogue = self._restricted_catalogue
@@ -314,12 +335,14 @@ class Decider:
                 self._open.evict_blocks(now_s, unsaved, self._timeline.excess_s)
                 unsaved.put_section(Section.LEARNER, self._learner.dump())
                 self._open.mark_learner_saved(unsaved)
+                self._open.totals.merge_recent(unsaved)
                 self._timeline.save_state(unsaved)
                 self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * scale
             self._offer_codes.save_state(unsaved)
             self._kept.save_state(unsaved)
             self._last_checkouts.save_state(unsaved)
             self._open.save_state(now_s, unsaved)
+            self._open.totals.save_state(unsaved)
             self._shared.save_state(unsaved)
             self._journal.save_position(unsaved)
             self.traffic.update_rate(now_s)
@@ -350,8 +373,9 @@ class Decider:
             self.traffic.recent_unspent_count += self._is_holdout and not is_private  # A holdout looks up no key.
         shared = None if is_private or self._is_holdout else self._draw_shared_decision(customer_key, now_s, campaign_s)
         is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
-        offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids)
-        decision = self._add_decision(offer_id, now_s, is_shared)
+        levels = checkout.match_levels
+        offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids, levels)
+        decision = self._add_decision(offer_id, now_s, is_shared, levels)
         if shared is not None:
             shared.decision_id = decision.decision_id if is_shared else None
             self._shared.add_decision(shared, now_s)
@@ -359,21 +383,32 @@ class Decider:
             self.traffic.shared_decision_count += 1
         return decision
 
-    def _select_private_offer(self, eligible_offer_ids: Collection[str] | None) -> str | None:
+    def _select_private_offer(
+        self, eligible_offer_ids: Collection[str] | None, match_levels: dict[str, int] | None
+    ) -> str | None:
         if not self._is_holdout:
             ranking = self._learner.ranking
             return ranking.leader_id if eligible_offer_ids is None else ranking.select_best_offer(eligible_offer_ids)
         offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
         return self._holdout_random.choice(offer_ids) if offer_ids else None
 
-    def _add_decision(self, offer_id: str | None, now_s: float, is_shared: bool) -> Decision:
-        decision_id = self._open.add_checkout(offer_id, now_s, self._max_window_s)
+    def _add_decision(
+        self, offer_id: str | None, now_s: float, is_shared: bool, match_levels: dict[str, int] | None
+    ) -> Decision:
+        decision_id = self._open.add_checkout(offer_id, now_s, self._max_window_s, match_levels)
         if self._decision_log is not None:
-            self._decision_log.add_decision(now_s + self._timeline.campaign_offset_s, decision_id, offer_id, is_shared)
-        view = self.view
+            time_s, level = now_s + self._timeline.campaign_offset_s, get_match_level(match_levels, offer_id)
+            self._decision_log.add_decision(time_s, decision_id, offer_id, is_shared, level)
+        view, payload = self.view, self._payloads.by_offer_id.get(offer_id or "")
         if view is None:
-            return Decision(decision_id, offer_id, None, None)
-        return Decision(decision_id, offer_id, view.version, now_s - view.confirmed_s + self._timeline.missing_s)
+            return Decision(decision_id, offer_id, None, None, payload)
+        view_age_s = now_s - view.confirmed_s + self._timeline.missing_s
+        return Decision(decision_id, offer_id, view.version, view_age_s, payload)
+
+    def _compute_age_s(self, time_s: float) -> float:
+        """A time in the future, or before every decision that the store can hold, comes from a wrong clock."""
+        age_s = self._timeline.get_campaign_s() - time_s
+        return age_s if 0 <= age_s <= OFFLINE_RETENTION_S else 0.0
 
     def _replay_events(self) -> None:
         """The decisions after the last snapshot are private, and the planner and `traffic` do not count them."""
@@ -386,11 +421,13 @@ class Decider:
                 if isinstance(event, WithdrawalEvent):
                     self._withdraw_checkout(event.checkout_id, event.time_s)
                 elif isinstance(event, OutcomeEvent):
-                    if self._record_own_outcome(event.reference, event.redeemed, event.time_s) is _UNKNOWN:
-                        self._record_coupon_outcome(event.reference, event.redeemed, event.time_s)
+                    outcome = event.reference, event.redeemed, event.time_s, event.age_s
+                    if self._record_own_outcome(*outcome) is _UNKNOWN:
+                        self._record_coupon_outcome(*outcome)
                 elif event.decision_id is not None and event.offer_id is not None:
                     prefix, _, index_text = event.decision_id.partition("-")
-                    self._import_decision(OfflineDecision(prefix, int(index_text), event.offer_id), event.time_s)
+                    decision = OfflineDecision(prefix, int(index_text), event.offer_id, event.match_level)
+                    self._import_decision(decision, event.time_s, event.age_s)
                     decisions.append(event)
             if checkout_id:
                 self._last_checkouts.add_checkout(checkout_id, decisions)
@@ -398,20 +435,20 @@ class Decider:
         if self._decision_log is not None:
             self._decision_log.mark_events_as_replayed()
 
-    def _import_decision(self, decision: OfflineDecision, now_s: float) -> str:
+    def _import_decision(self, decision: OfflineDecision, now_s: float, age_s: float) -> str:
         coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
         if coupon is not None and coupon.store_tag != self._store_tag:
             return coupon.decision_id
         is_new = not self._open.has_decision(decision)
-        decision_id = self._open.import_decision(decision, now_s, self._max_window_s)
+        decision_id = self._open.import_decision(decision, now_s, self._max_window_s, age_s)
         if is_new:
-            self._events.append(DecisionEvent(now_s, decision_id, decision.offer_id, None))
+            self._events.append(DecisionEvent(now_s, decision_id, decision.offer_id, None, decision.match_level, age_s))
         if is_new and self._decision_log is not None:
             self._decision_log.add_decision(
-                now_s + self._timeline.campaign_offset_s, decision_id, decision.offer_id, False
+                now_s + self._timeline.campaign_offset_s, decision_id, decision.offer_id, False, decision.match_level
             )
         if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
-            self._record_own_outcome(decision_id, outcome.redeemed, now_s)
+            self._record_own_outcome(decision_id, outcome.redeemed, now_s, now_s - outcome.elapsed_s)
         return decision_id
 
     def _withdraw_checkout(self, checkout_id: str, now_s: float) -> None:
@@ -423,26 +460,27 @@ class Decider:
             if self._open.withdraw_decision(decision_id) and self._decision_log is not None:
                 self._decision_log.add_withdrawal(now_s + self._timeline.campaign_offset_s, decision_id)
 
-    def _record_own_outcome(self, decision_id: str, redeemed: bool, now_s: float) -> OutcomeResult:
+    def _record_own_outcome(self, decision_id: str, redeemed: bool, now_s: float, age_s: float) -> OutcomeResult:
         # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
         if is_shared := decision_id in self._shared.awaiting_indexes:
             self._shared.record_outcome(decision_id, redeemed)
-        result = self._open.record_outcome(decision_id, redeemed, now_s)
+        result = self._open.record_outcome(decision_id, redeemed, now_s, age_s)
         if is_shared or result is _RECORDED:
-            self._events.append(OutcomeEvent(now_s, decision_id, bool(redeemed)))
+            self._events.append(OutcomeEvent(now_s, decision_id, bool(redeemed), age_s))
         if self._decision_log is not None and result is _RECORDED:
             self._decision_log.add_outcome(now_s + self._timeline.campaign_offset_s, decision_id, redeemed)
         return result
 
-    def _record_coupon_outcome(self, reference: str, redeemed: bool, now_s: float) -> OutcomeResult:
+    def _record_coupon_outcome(self, reference: str, redeemed: bool, now_s: float, age_s: float) -> OutcomeResult:
         if (coupon := Coupon.parse_reference(reference)) is None:
             return OutcomeResult.UNKNOWN
         if is_own := coupon.store_tag == self._store_tag:
-            result = self._record_own_outcome(coupon.decision_id, redeemed, now_s)
+            result = self._record_own_outcome(coupon.decision_id, redeemed, now_s, age_s)
             if result is not OutcomeResult.UNKNOWN or not coupon.is_offline:
                 return result
-        if is_new := self._kept.add_outcome(coupon.code, redeemed, now_s):  # For an export, or for `import_decision`.
-            self._events.append(OutcomeEvent(now_s, coupon.code, bool(redeemed)))
+        # It is kept for an export, or for `import_decision`.
+        if is_new := self._kept.add_outcome(coupon.code, redeemed, now_s - age_s):
+            self._events.append(OutcomeEvent(now_s, coupon.code, bool(redeemed), age_s))
         if not is_own:
             return OutcomeResult.FOREIGN
         return OutcomeResult.RECORDED if is_new else OutcomeResult.DUPLICATE
@@ -475,7 +513,7 @@ class Decider:
     def _advance_learner(self, campaign_s: float) -> None:
         if not self._active_since_s <= campaign_s < self._active_until_s:
             self._set_offers(campaign_s)
-        self._open.windows_s = self._all_windows_s
+        self._open.windows_s, self._open.campaign_offset_s = self._all_windows_s, self._timeline.campaign_offset_s
         self._set_learner_clock()
         self._learner.advance(campaign_s)
 
@@ -524,6 +562,7 @@ class Decider:
             return
         self.offers_revision += 1
         self._applied, self._offers = (catalogue, model), {offer.offer_id: offer for offer in offers}
+        self._payloads: Payloads = Payloads(self._restricted_catalogue)
         self._set_learner_clock()
         self._learner.set_offers(catalogue, model, campaign_s)
         prior_values = self._learner.prior_values

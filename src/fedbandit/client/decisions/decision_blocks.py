@@ -1,9 +1,11 @@
-"""The stored form of open decisions: 7 bytes per checkout."""
+"""The stored form of open decisions: 8 bytes per checkout."""
 
 import math
 import struct
 
 import msgspec
+
+from fedbandit.protocol.limits import NO_MATCH_LEVEL
 
 ENTRY = struct.Struct("<Hf")
 """The offer's code, and the decision's time since `Block.start_s`."""
@@ -26,6 +28,11 @@ class Block(msgspec.Struct, array_like=True, gc=False):
     """The states that the saved learner has seen, if they differ from `states`."""
     learner_save_count: int = 0
     """The save of the learner that `learned_states` refers to. A later save includes all of `states`."""
+    levels: bytearray = bytearray()
+    """Each decision's match level. It is empty in a block of release 0.3.0 or earlier."""
+
+    def __post_init__(self) -> None:
+        self.levels += bytes([NO_MATCH_LEVEL]) * (len(self.states) - len(self.levels))
 
 
 class LearnerSave(msgspec.Struct, array_like=True):

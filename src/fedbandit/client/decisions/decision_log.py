@@ -10,6 +10,7 @@ import msgspec
 from fedbandit.client.arguments import JSON_ENCODER
 from fedbandit.client.storage.overflow_file import read_saved_records
 from fedbandit.client.storage.records import Section
+from fedbandit.protocol.limits import NO_MATCH_LEVEL
 
 MAX_BUFFERED_EVENT_COUNT = 1_000_000
 MAX_UNWRITTEN_BYTES = 64 * 1024 * 1024
@@ -22,6 +23,7 @@ class _DecisionEvent(msgspec.Struct, tag_field="event", tag="decision", gc=False
     decision_id: str | None
     offer_id: str | None
     is_shared: bool
+    match_level: int | None = None
 
 
 class _OutcomeEvent(msgspec.Struct, tag_field="event", tag="outcome", gc=False):
@@ -48,8 +50,16 @@ class DecisionLog:
         self._dropped_count = 0
         self.error: str | None = None
 
-    def add_decision(self, time_s: float, decision_id: str | None, offer_id: str | None, is_shared: bool) -> None:
-        self._events.append(_DecisionEvent(time_s, decision_id, offer_id, is_shared))
+    def add_decision(
+        self,
+        time_s: float,
+        decision_id: str | None,
+        offer_id: str | None,
+        is_shared: bool,
+        match_level: int = NO_MATCH_LEVEL,
+    ) -> None:
+        level = None if match_level == NO_MATCH_LEVEL else match_level
+        self._events.append(_DecisionEvent(time_s, decision_id, offer_id, is_shared, level))
 
     def add_outcome(self, time_s: float, decision_id: str, redeemed: bool) -> None:
         self._events.append(_OutcomeEvent(time_s, decision_id, bool(redeemed)))

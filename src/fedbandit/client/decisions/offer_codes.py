@@ -3,6 +3,7 @@
 Invariant: codes depend only on the sequence of catalogues. A catalogue's own numbers are stable only within an epoch.
 """
 
+import itertools
 from collections.abc import Sequence
 
 import msgspec
@@ -11,6 +12,8 @@ from fedbandit.client.storage.records import Records, Section
 
 NO_OFFER_CODE = 0
 MAX_CODE = 2**16 - 1
+RETIRED_CODE_COUNT = 10_000
+"""A late redemption counts in its offer's totals while the offer has its code: 33 weeks at 300 new offers a week."""
 
 
 class _CodesRecord(msgspec.Struct, array_like=True):
@@ -19,7 +22,7 @@ class _CodesRecord(msgspec.Struct, array_like=True):
 
 
 class OfferCodes:
-    """An offer that leaves the catalogue loses its code, which is reused after `MAX_CODE` newer offers."""
+    """An offer loses its code once `RETIRED_CODE_COUNT` others have left after it. `MAX_CODE` newer ones reuse it."""
 
     def __init__(self, saved: Records) -> None:
         record = saved.decode_section(Section.OFFER_CODES, _CodesRecord) or _CodesRecord()
@@ -27,7 +30,9 @@ class OfferCodes:
         self._issued_count = self._saved_issued_count = record.issued_count
 
     def set_offers(self, offer_ids: Sequence[str]) -> None:
-        self._set_codes({offer_id: self.codes.get(offer_id) or self._issue_code() for offer_id in offer_ids})
+        codes = {offer_id: self.codes.get(offer_id) or self._issue_code() for offer_id in offer_ids}
+        retired = (item for item in self.codes.items() if item[0] not in codes)
+        self._set_codes(codes | dict(itertools.islice(retired, RETIRED_CODE_COUNT)))
 
     def save_state(self, unsaved: Records) -> None:
         if self._issued_count != self._saved_issued_count:
@@ -36,7 +41,7 @@ class OfferCodes:
 
     def _set_codes(self, codes: dict[str, int]) -> None:
         self.codes = codes
-        """In the order of the last `set_offers`."""
+        """In the order of the last `set_offers`, and then the retired offers, latest first."""
         self.offer_ids = {code: offer_id for offer_id, code in codes.items()}
 
     def _issue_code(self) -> int:

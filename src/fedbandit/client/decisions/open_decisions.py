@@ -10,6 +10,7 @@ Invariants:
 import bisect
 
 from fedbandit.client.coupons.coupon_codes import MAX_BLOCK_ENTRY_COUNT, draw_block_tags
+from fedbandit.client.coupons.daily_totals import DailyTotals
 from fedbandit.client.decisions.decision_blocks import (
     ABSENT,
     ENTRY,
@@ -28,7 +29,7 @@ from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.view.delay import BIN_END_S
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
+from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S, NO_MATCH_LEVEL
 
 RETENTION_S = 35 * DAY_S
 """How long a decision takes a late outcome after the catalogue's longest window has closed."""
@@ -51,6 +52,8 @@ class OpenDecisions:
 
     Attributes:
         windows_s: The outcome window of each offer in the catalogue. The owner keeps it current.
+        totals: Counts each decision and redemption once. The owner saves it with each snapshot.
+        campaign_offset_s: Campaign time minus elapsed time, for `totals`. The owner keeps it current.
         window_history: The owner records the longest of `windows_s` in it with each snapshot.
         late_redemption_count: The redemptions that were reported after their window.
     """
@@ -65,6 +68,7 @@ class OpenDecisions:
     ) -> None:
         self._learner, self._offer_codes, self.windows_s = learner, offer_codes, windows_s
         self._store_tag = store_tag
+        self.totals, self.campaign_offset_s = DailyTotals(saved), 0.0
         self._blocks = {block.prefix: block for block in saved.decode_rows(Table.DECISION_BLOCKS, Block)}
         self._last_row_id = max((block.row_id for block in self._blocks.values()), default=0)
         self._current: Block | None = None
@@ -81,7 +85,9 @@ class OpenDecisions:
         for block in self._unlearned.values():
             self._replay_block(block, block.learned_states or b"")
 
-    def add_checkout(self, offer_id: str | None, now_s: float, max_window_s: float) -> str | None:
+    def add_checkout(
+        self, offer_id: str | None, now_s: float, max_window_s: float, match_levels: dict[str, int] | None = None
+    ) -> str | None:
         """Return the new decision's ID, or None without `offer_id`. No offer's window exceeds `max_window_s`."""
         block = self._current
         if block is None or len(block.states) == MAX_BLOCK_ENTRY_COUNT:
@@ -96,19 +102,22 @@ class OpenDecisions:
         if offer_id is None:
             block.entries += ENTRY.pack(NO_OFFER_CODE, 0.0)
             block.states.append(ABSENT)
+            block.levels.append(NO_MATCH_LEVEL)
             return None
         index = len(block.states)
         block.entries += ENTRY.pack(self._offer_codes.codes[offer_id], now_s - block.start_s)
         block.states.append(PENDING)
+        block.levels.append(NO_MATCH_LEVEL if match_levels is None else match_levels.get(offer_id, 0))
+        self.totals.add_print(offer_id, now_s + self.campaign_offset_s)
         return f"{block.prefix}-{index}"
 
     def has_decision(self, decision: OfflineDecision) -> bool:
         block = self._blocks.get(decision.prefix)
         return block is not None and decision.number < len(block.states) and block.states[decision.number] != ABSENT
 
-    def import_decision(self, decision: OfflineDecision, now_s: float, max_window_s: float) -> str:
+    def import_decision(self, decision: OfflineDecision, now_s: float, max_window_s: float, age_s: float = 0.0) -> str:
         """Register `decision` unless it is known, and return its ID for `record_outcome`."""
-        prefix, index, offer_id = decision
+        prefix, index, offer_id, level = decision
         decision_id = f"{prefix}-{index}"
         block = self._blocks.get(prefix) or self._create_block(prefix, now_s)
         if self.has_decision(decision):
@@ -118,13 +127,15 @@ class OpenDecisions:
         added_count = max(0, index + 1 - len(block.states))
         block.entries += bytes(added_count * ENTRY.size)
         block.states += bytes(added_count)
+        block.levels += bytes(added_count)
         offer_code = self._offer_codes.codes.get(offer_id, NO_OFFER_CODE)
         ENTRY.pack_into(block.entries, index * ENTRY.size, offer_code, now_s - block.start_s)
-        block.states[index] = PENDING
+        block.states[index], block.levels[index] = PENDING, level
+        self.totals.add_print(offer_id, now_s - age_s + self.campaign_offset_s)
         self._learner.ranking.add_decision(offer_id)
         return decision_id
 
-    def record_outcome(self, decision_id: str, redeemed: bool, now_s: float) -> OutcomeResult:
+    def record_outcome(self, decision_id: str, redeemed: bool, now_s: float, age_s: float = 0.0) -> OutcomeResult:
         prefix, _, index_text = decision_id.partition("-")
         try:
             block, index = self._blocks[prefix], int(index_text)
@@ -145,6 +156,7 @@ class OpenDecisions:
         delay_bin = bisect.bisect_left(_DELAY_BIN_END_S, delay_s)
         block.states[index] = FIRST_DELAY_BIN + delay_bin
         self._learner.add_redemption(offer_id, decision_s, delay_bin)
+        self.totals.add_redemption(offer_id, now_s - age_s + self.campaign_offset_s)
         self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
 
@@ -156,7 +168,9 @@ class OpenDecisions:
             return False
         self._mark_changed(block)
         block.states[index] = ABSENT
-        self._learner.remove_decision(*self._decode_entry(block, index))
+        offer_id, decision_s = self._decode_entry(block, index)
+        self._learner.remove_decision(offer_id, decision_s)
+        self.totals.add_print(offer_id, decision_s + self.campaign_offset_s, -1)
         return True
 
     def evict_blocks(self, now_s: float, unsaved: Records, excess_s: float = 0.0) -> None:

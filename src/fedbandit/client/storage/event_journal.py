@@ -30,6 +30,7 @@ from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import write_private_file
+from fedbandit.protocol.limits import NO_MATCH_LEVEL
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +51,9 @@ class DecisionEvent(msgspec.Struct, array_like=True, gc=False, tag=0):
     decision_id: str | None
     offer_id: str | None
     checkout_id: str | None
+    match_level: int = NO_MATCH_LEVEL
+    age_s: float = 0.0
+    """How long before `time_s` a terminal made the decision."""
 
 
 class OutcomeEvent(msgspec.Struct, array_like=True, gc=False, tag=1):
@@ -57,6 +61,8 @@ class OutcomeEvent(msgspec.Struct, array_like=True, gc=False, tag=1):
     reference: str
     """A decision ID or a coupon code."""
     redeemed: bool
+    age_s: float = 0.0
+    """How long before `time_s` a terminal took the outcome."""
 
 
 class WithdrawalEvent(msgspec.Struct, array_like=True, gc=False, tag=2):

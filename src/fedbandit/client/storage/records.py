@@ -46,8 +46,11 @@ class Section(enum.IntEnum):
     WINDOW_HISTORY = 83
     SNAPSHOT_NUMBER = 90
     JOURNAL_POSITION = 91
+    RECENT_TOTALS = 95
     FIRST_LAST_CHECKOUT = 10_000
     """Starts the range of `last_checkouts`, which has one row for each stream."""
+    FIRST_DAY_TOTALS = 1_000_000
+    """Starts the last range, that of `daily_totals`, which has one row for each day."""
 
 
 class Records:

@@ -29,6 +29,10 @@ class DatedRanking(NamedTuple):
         wall_age_s = time.time() - self.restored_unix_time_s
         return max(measured_age_s, wall_age_s), wall_age_s < measured_age_s - WALL_CLOCK_TOLERANCE_S
 
+    def estimate_time_s(self) -> float | None:
+        """Return the agent's campaign time."""
+        return None if self.ranking.time_s is None else self.ranking.time_s + self.measure_age()[0]
+
     def build_record(self, terminal_id: str) -> SavedRanking:
         age_s = read_uptime_s() - self.requested_s
         unix_time_s = time.time() - age_s if self.restored_unix_time_s is None else self.restored_unix_time_s

@@ -14,7 +14,7 @@ import os
 import secrets
 import socket
 import threading
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Self
@@ -29,9 +29,10 @@ from fedbandit.client.arguments import (
     check_checkout,
     check_offer_count,
     check_outcome,
+    get_match_level,
 )
 from fedbandit.client.coupons.coupon_codes import DECISION_ID_PATTERN, Coupon
-from fedbandit.client.decisions.offline_decisions import generate_id_stems
+from fedbandit.client.decisions.offline_decisions import format_decision_id, generate_id_stems
 from fedbandit.client.offers.blocklist import Blocklist
 from fedbandit.client.process_hooks import ProcessHooks, check_monkey_patches
 from fedbandit.client.results import Decision, OutcomeResult
@@ -56,6 +57,8 @@ FLUSH_TIMEOUT_S = 8.0
 NETWORK_CLOSE_TIMEOUT_S = 10.0
 STORAGE_CLOSE_TIMEOUT_S = 30.0
 MAX_ELIGIBLE_BYTES = api.MAX_BODY_BYTES * 7 // 8
+MAX_LISTED_BYTES = api.MAX_BODY_BYTES * 15 // 16
+"""Of the eligible offers together with the match levels."""
 
 
 class TerminalStatus(msgspec.Struct, frozen=True):
@@ -127,10 +130,12 @@ class TerminalClient:
         eligible_offer_ids: Collection[str] | None = None,
         customer_key: str | None = None,
         *,
+        match_levels: Mapping[str, int] | None = None,
         is_private: bool = False,
     ) -> Decision:
         self._check_open()
-        return self._decide_checkout(check_checkout(eligible_offer_ids, customer_key, is_private), None)[0]
+        checkout = check_checkout(eligible_offer_ids, customer_key, is_private, None, match_levels)
+        return self._decide_checkout(checkout, None)[0]
 
     def select_offers(
         self,
@@ -138,10 +143,11 @@ class TerminalClient:
         eligible_offer_ids: Collection[str] | None = None,
         customer_key: str | None = None,
         *,
+        match_levels: Mapping[str, int] | None = None,
         is_private: bool = False,
     ) -> list[Decision]:
         self._check_open()
-        checkout = check_checkout(eligible_offer_ids, customer_key, is_private)
+        checkout = check_checkout(eligible_offer_ids, customer_key, is_private, None, match_levels)
         decisions = self._decide_checkout(checkout, check_offer_count(count))
         return [decision for decision in decisions if decision.offer_id is not None]
 
@@ -159,7 +165,8 @@ class TerminalClient:
         coupon, store_tag = Coupon.parse_reference(decision_id), self._link.dated_ranking.ranking.store_tag
         if coupon is None and not DECISION_ID_PATTERN.fullmatch(decision_id):
             return OutcomeResult.UNKNOWN
-        self._queue.add_report(api.Report(str(decision_id), bool(redeemed)))
+        time_s = self._link.dated_ranking.estimate_time_s()
+        self._queue.add_report(api.Report(str(decision_id), bool(redeemed), time_s))
         self._check_open()  # A concurrent `close` may have missed the report.
         if self._link.is_connected:
             self._report_task.request_step()
@@ -213,22 +220,30 @@ class TerminalClient:
         if self._is_closed:
             raise ClosedError
 
-    def _list_valid_ids(self, offer_ids: Collection[str] | None) -> list[str] | None:
-        """A refused request would make the checkout count depend on eligibility. Unranked IDs are dropped first."""
-        if offer_ids is None:
-            return None
+    def _build_request(self, checkout: Checkout, count: int | None) -> api.Checkout:
+        """A refused request would make the checkout count depend on eligibility or on match levels."""
+        offer_ids, levels = checkout.eligible_offer_ids, checkout.match_levels
+        if offer_ids is not None:
+            offer_ids = self._list_valid_ids(offer_ids, MAX_ELIGIBLE_BYTES, len(","))
+        if levels is not None:
+            max_bytes = MAX_LISTED_BYTES - len(JSON_ENCODER.encode(offer_ids))
+            levels = {str(each): levels[each] for each in self._list_valid_ids(levels, max_bytes, len(":0,"))}
+        fields = (offer_ids, checkout.customer_key, bool(checkout.is_private), levels)
+        return api.Checkout(*fields) if count is None else api.ReceiptCheckout(*fields, count=count)
+
+    def _list_valid_ids(self, offer_ids: Iterable[str], max_bytes: int, added_bytes: int) -> list[str]:
+        """Return as many as fit in `max_bytes` of JSON with `added_bytes` each. Unranked IDs are dropped first."""
         valid_ids = [each for each in offer_ids if _is_valid_id(each, MAX_ID_LENGTH)]
-        if len(valid_ids) * api.MAX_ENCODED_ID_BYTES <= MAX_ELIGIBLE_BYTES:
+        if len(valid_ids) * (api.MAX_ENCODED_ID_BYTES + added_bytes) <= max_bytes:
             return valid_ids
         ranked_ids = {offer.offer_id for offer in self._link.dated_ranking.ranking.offers}
         valid_ids = sorted(valid_ids, key=lambda each: each not in ranked_ids)[:MAX_OFFER_COUNT]
-        byte_counts = itertools.accumulate(len(JSON_ENCODER.encode(each)) + 1 for each in valid_ids)
-        return valid_ids[: sum(byte_count <= MAX_ELIGIBLE_BYTES for byte_count in byte_counts)]
+        byte_counts = itertools.accumulate(len(JSON_ENCODER.encode(each)) + added_bytes for each in valid_ids)
+        return valid_ids[: sum(byte_count <= max_bytes for byte_count in byte_counts)]
 
     def _decide_checkout(self, checkout: Checkout, count: int | None) -> list[Decision]:
         """`count` is None for a single decision."""
-        fields = (self._list_valid_ids(checkout.eligible_offer_ids), checkout.customer_key, bool(checkout.is_private))
-        request = api.Checkout(*fields) if count is None else api.ReceiptCheckout(*fields, count=count)
+        request = self._build_request(checkout, count)
         end_s = read_uptime_s() + self._timeout_s
         if (decisions := self._link.request_decisions(request)) is None:
             decisions = self._select_from_ranking(count or 1, checkout)
@@ -261,13 +276,17 @@ class TerminalClient:
         active_ids = []
         if self._blocked_ids is not None and self._blocklist_task.error is None:  # An unread list may name any offer.
             active_ids = ranking.list_active_ids(math.inf if is_lower_bound else age_s, self._blocked_ids)
+        if (levels := checkout.match_levels) is not None:
+            active_ids = ranking.sort_by_levels(active_ids, levels)
         offer_ids = (each for each in active_ids if eligible_offer_ids is None or each in eligible_offer_ids)
         decisions = []
         for offer_id in itertools.islice(offer_ids, count):
             with self._id_lock:
-                decision_id = next(self._get_id_stems(ranking.store_tag)) + offer_id
-            self._queue.add_report(api.Report(decision_id))
-            decisions.append(Decision(decision_id, offer_id, ranking.view_version, view_age_s))
+                stem = next(self._get_id_stems(ranking.store_tag))
+            decision_id = format_decision_id(stem, offer_id, get_match_level(levels, offer_id))
+            self._queue.add_report(api.Report(decision_id, None, dated_ranking.estimate_time_s()))
+            payload = (ranking.payloads or {}).get(offer_id)
+            decisions.append(Decision(decision_id, offer_id, ranking.view_version, view_age_s, payload))
         return decisions or [Decision(None, None, ranking.view_version, view_age_s)]
 
     def _wake_tasks(self) -> None:

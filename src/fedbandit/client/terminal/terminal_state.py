@@ -15,7 +15,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ConfigurationError, ProtocolError
 
 RANKING_SAVE_INTERVAL_S = 60.0
-"""For a ranking whose only change is in its durations."""
+"""For a ranking whose only change is in its durations or its `level_ranks`."""
 LOAD_RETRY_DELAYS_S = (0.05, 0.25)
 
 _WRITE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR_WRITE)
@@ -31,7 +31,7 @@ COMMIT;
 class SavedRanking(msgspec.Struct, frozen=True):
     ranking: api.Ranking
     ranking_unix_time_s: float
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     measured_age_s: float = 0.0
     """The part of the ranking's age that terminals measured while they ran, up to this save."""
     terminal_id: Annotated[str, msgspec.Meta(pattern=rf"\A{api.TERMINAL_ID_PATTERN.pattern}\Z")] | None = None
@@ -44,6 +44,7 @@ class SavedRanking(msgspec.Struct, frozen=True):
             and (self.format_version, self.terminal_id) == (other.format_version, other.terminal_id)
             and (self.ranking.store_tag, self.ranking.is_local) == (other.ranking.store_tag, other.ranking.is_local)
             and self.ranking.has_same_revision(other.ranking)
+            and self.ranking.payloads_tag == other.ranking.payloads_tag
             and self.ranking.has_same_limits(other.ranking)
             and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
         )

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterable, Sequence
 
 import msgspec
 
-_FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
+from fedbandit.spreadsheets.text_cells import escape_formula
 
 
 async def encode_json_array(batches: AsyncIterable[Sequence[msgspec.Struct]]) -> bytes:
@@ -19,10 +19,5 @@ async def encode_csv(record_type: type[msgspec.Struct], batches: AsyncIterable[S
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
     writer.writerow(record_type.__struct_fields__)
     async for batch in batches:
-        writer.writerows(map(_escape_formula, msgspec.structs.astuple(record)) for record in batch)
+        writer.writerows(map(escape_formula, msgspec.structs.astuple(record)) for record in batch)
     return output.getvalue().encode("utf-8-sig")
-
-
-def _escape_formula(cell: object) -> object:
-    """Prefix an apostrophe to text that a spreadsheet program would evaluate."""
-    return f"'{cell}" if isinstance(cell, str) and cell.lstrip(" ").startswith(_FORMULA_PREFIXES) else cell

@@ -1,7 +1,6 @@
 """Generates the OpenAPI description from the types that the replica encodes and decodes."""
 
 import importlib.metadata
-import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -10,6 +9,7 @@ import msgspec
 
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import CONTENT_TYPE
+from fedbandit.protocol.json_schemas import convert_patterns, describe_content
 from fedbandit.protocol.refusals import Refusal
 from fedbandit.server.http import ErrorBody
 from fedbandit.server.routes import HEALTH_PATH, READY_PATH
@@ -20,8 +20,6 @@ _TOKEN_DESCRIPTIONS = {
     "viewerToken": "The output of `fedbandit token viewer`, or the admin token, also as a Basic password.",
     "metricsToken": "The output of `fedbandit token metrics`.",
 }
-_ESCAPE = re.compile(r"\\.")
-_ECMA_ANCHORS = {r"\A": "^", r"\Z": "$"}
 _DESCRIPTION = (
     "Any replica takes any request. Bodies under /v3 are MessagePack arrays with fields by position; "
     "a field described as base64 is raw binary there."
@@ -71,18 +69,8 @@ def build_document(operations: Sequence[Operation]) -> dict[str, Any]:
         "paths": paths,
         "components": {"schemas": schemas, "securitySchemes": security_schemes},
     }
-    _convert_patterns(document)
+    convert_patterns(document)
     return document
-
-
-def _convert_patterns(node: object) -> None:
-    """Replace Python's anchors in every `pattern`, because JSON Schema uses the syntax of ECMA-262."""
-    if isinstance(node, dict):
-        if isinstance(node.get("pattern"), str):
-            node["pattern"] = _ESCAPE.sub(lambda match: _ECMA_ANCHORS.get(match[0], match[0]), node["pattern"])
-        node = list(node.values())
-    for child in node if isinstance(node, list) else ():
-        _convert_patterns(child)
 
 
 def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[str, Any]:
@@ -95,26 +83,17 @@ def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[s
         "summary": operation.summary,
         "security": [{operation.token: []}] if operation.token else [],
         "responses": {
-            "200": {"description": "Success", "content": _describe_content(operation.replies, schemas)},
+            "200": {"description": "Success", "content": describe_content(operation.replies, schemas)},
             "default": {
                 "description": "A refusal. After 429 or 503, the same request can succeed later.",
-                "content": _describe_content(refusals, schemas),
+                "content": describe_content(refusals, schemas),
             },
         },
     }
     if operation.request:
-        content = _describe_content(dict([operation.request]), schemas)
+        content = describe_content(dict([operation.request]), schemas)
         description["requestBody"] = {"required": True, "content": content}
     if operation.query:
         properties = msgspec.json.schema(operation.query)["$defs"][operation.query.__name__]["properties"]
         description["parameters"] = [{"name": name, "in": "query", "schema": item} for name, item in properties.items()]
     return description
-
-
-def _describe_content(body_types: Mapping[str, Any], schemas: dict[str, Any]) -> dict[str, Any]:
-    """Return a content object, and add the types that it refers to to `schemas`."""
-    references, components = msgspec.json.schema_components(
-        body_types.values(), ref_template="#/components/schemas/{name}"
-    )
-    schemas.update(components)
-    return {content_type: {"schema": item} for content_type, item in zip(body_types, references, strict=True)}

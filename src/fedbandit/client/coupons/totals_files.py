@@ -1,0 +1,142 @@
+"""Totals as CSV: a store's, and the sums of such files.
+
+Invariant: a store's day counts once, however many of the summed files have it.
+"""
+
+import csv
+import hashlib
+import io
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import UTC, date, datetime
+from pathlib import Path
+from typing import NamedTuple
+
+from fedbandit.client.coupons.daily_totals import read_daily_totals
+from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.number_cells import AmountParser
+from fedbandit.spreadsheets.readers import CsvOptions
+from fedbandit.spreadsheets.table import Column, Row, read_table
+from fedbandit.spreadsheets.text_cells import escape_formula, is_total_label, parse_identifier, unescape_formula
+from fedbandit.spreadsheets.time_cells import TimeParser
+
+MAX_ROW_COUNT = 2_000_000
+MAX_COUNT = 10**15
+KEY_NAMES = ("store_id", "date", "offer_id")
+COUNT_NAMES = ("prints", "redemptions")
+_COLUMNS = (
+    *(Column(name, is_required=False) for name in KEY_NAMES),
+    *(Column(name, is_numeric=True) for name in COUNT_NAMES),
+)
+
+
+class TotalsRow(NamedTuple):
+    """A key is None if the file lacks its column."""
+
+    store_id: str | None
+    date: date | None
+    offer_id: str | None
+    prints: int
+    redemptions: int
+
+
+def read_store_rows(store_id: str, state_directory: Path) -> list[TotalsRow]:
+    return [
+        TotalsRow(store_id, day, offer_id, *counts)
+        for day, totals in read_daily_totals(state_directory).items()
+        for offer_id in totals.prints | totals.redemptions
+        if any(counts := (totals.prints.get(offer_id, 0), totals.redemptions.get(offer_id, 0)))
+    ]
+
+
+def read_file_rows(path: Path, options: CsvOptions) -> list[TotalsRow]:
+    table = read_table(path, _COLUMNS, options.encoding, MAX_ROW_COUNT, may_be_empty=True)
+    for row in table.rows_above_header:
+        if all(row.cells[name].isdecimal() for name in COUNT_NAMES):
+            raise InputError(f"{path}, line {row.line_number}: totals are above the header; move the header to the top")
+    if table.rows and _is_totals_row(table.rows[-1]):
+        table.rows.pop()
+    amounts = AmountParser((row.cells[name] for row in table.rows for name in COUNT_NAMES), options.decimal_mark)
+    times = TimeParser((row.cells.get("date", "") for row in table.rows), options.date_order, UTC)
+    line_numbers: dict[object, int] = {}
+
+    def parse_count(text: str) -> int:
+        if not (count := amounts.parse_amount(text)).is_integer() or abs(count) > MAX_COUNT:
+            raise ValueError(f"is not a whole number of at most {MAX_COUNT:g}")
+        if "e" in text.lower():
+            raise ValueError("was rounded by the spreadsheet program; format the column as a number")
+        return int(count)
+
+    def parse_day(text: str) -> date:
+        return datetime.fromtimestamp(times.parse_start_s(text), UTC).date()
+
+    def parse_id(text: str) -> str:
+        return parse_identifier(unescape_formula(text))
+
+    def parse_row(row: Row) -> TotalsRow:
+        key = (
+            row.parse_cell("store_id", parse_id) if "store_id" in row.cells else None,
+            row.parse_cell("date", parse_day) if "date" in row.cells else None,
+            row.parse_cell("offer_id", lambda text: text and parse_id(text)) if "offer_id" in row.cells else None,
+        )
+        if None not in key and (first := line_numbers.setdefault(key, row.line_number)) != row.line_number:
+            raise ValueError(f"store_id {key[0]!r} has offer_id {key[2]!r} for {key[1]} on line {first} too; keep one")
+        return TotalsRow(*key, row.parse_cell("prints", parse_count), row.parse_cell("redemptions", parse_count))
+
+    return table.parse_rows(parse_row)
+
+
+def _is_totals_row(row: Row) -> bool:
+    keys = [row.cells[name] for name in KEY_NAMES if name in row.cells]
+    labels = [key for key in keys if key]
+    return (len(keys) > 1 and not labels) or (len(labels) == 1 and is_total_label(labels[0]))
+
+
+class TotalsSum:
+    """Sums rows by the columns `key_names`. Its memory grows with the sums, and with the number of stores' days."""
+
+    def __init__(self, key_names: Sequence[str], first_day: date | None, last_day: date | None) -> None:
+        self._key_names, self._first_day, self._last_day = key_names, first_day, last_day
+        self._sums: defaultdict[tuple[str, ...], list[int]] = defaultdict(lambda: [0, 0])
+        self._sources: dict[tuple[str, date], tuple[bytes, Path]] = {}
+        """By store and day, the digest of its rows and their file."""
+
+    @property
+    def store_count(self) -> int:
+        return len({store_id for store_id, _ in self._sources})
+
+    def add_rows(self, path: Path, rows: Iterable[TotalsRow]) -> None:
+        for row in self._select_new_rows(path, rows):
+            sums = self._sums[tuple(str(getattr(row, name)) for name in self._key_names)]
+            sums[0], sums[1] = sums[0] + row.prints, sums[1] + row.redemptions
+
+    def format_csv(self) -> bytes:
+        """The byte order mark makes Excel read the file as UTF-8."""
+        output = io.StringIO()
+        writer = csv.writer(output, lineterminator="\n")
+        writer.writerow((*self._key_names, *COUNT_NAMES))
+        writer.writerows((*map(escape_formula, key), *sums) for key, sums in sorted(self._sums.items()))
+        return output.getvalue().encode("utf-8-sig")
+
+    def _select_new_rows(self, path: Path, rows: Iterable[TotalsRow]) -> Iterator[TotalsRow]:
+        needed_names = [*self._key_names, *["date"] * bool(self._first_day or self._last_day)]
+        store_days = defaultdict(list)
+        for row in rows:
+            if missing := [name for name in needed_names if getattr(row, name) is None]:
+                raise InputError(f"{path} lacks the column {missing[0]}, by which the totals are summed or selected")
+            if row.date is not None and not (self._first_day or date.min) <= row.date <= (self._last_day or date.max):
+                continue
+            if row.store_id is None or row.date is None:
+                yield row
+            else:
+                store_days[row.store_id, row.date].append(row)
+        for (store_id, day), day_rows in store_days.items():
+            digest = hashlib.blake2b(repr(sorted(day_rows)).encode(), digest_size=16).digest()
+            if (source := self._sources.get((store_id, day))) is None:
+                self._sources[store_id, day] = digest, path
+                yield from day_rows
+            elif source[0] != digest:
+                raise InputError(
+                    f"{source[1]} and {path} have different totals of store_id {store_id!r} for {day}; "
+                    "keep only the later export of that day"
+                )

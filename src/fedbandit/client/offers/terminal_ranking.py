@@ -1,0 +1,26 @@
+"""What a terminal needs to decide while it cannot reach the agent."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.client.offers.payloads import Payloads
+from fedbandit.client.results import RankedOffer
+from fedbandit.learning.arrays import FloatArray
+
+
+class TerminalRanking(NamedTuple):
+    offers: list[RankedOffer]
+    """Best first, for a checkout without match levels."""
+    level_scores: FloatArray
+    """By offer and match level. It has no rows in a holdout, which ignores levels."""
+    substitute_offers: list[RankedOffer]
+    payloads: Payloads
+    time_s: float
+    """Campaign time."""
+
+    def rank_levels(self) -> list[list[int]]:
+        """Return each score's rank among all of them, from 0 for the highest. Ranks encode in fewer bytes."""
+        ranks = np.empty(self.level_scores.shape, np.int64)
+        ranks.flat[np.argsort(-self.level_scores, axis=None, kind="stable")] = np.arange(ranks.size)
+        return [row.tolist() for row in ranks]

@@ -1,0 +1,148 @@
+"""A store's daily totals, and the command that writes and sums them."""
+
+import csv
+import io
+import shutil
+import tempfile
+from collections import Counter
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedbandit.cli.main import main
+from fedbandit.client.coupons import daily_totals
+from fedbandit.client.coupons.totals_files import read_file_rows, read_store_rows
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.learning.store import learner
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.readers import CsvOptions
+from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, Store
+from tests.client.test_event_journal import write_journal
+
+HEADER = "store_id,date,offer_id,prints,redemptions\n"
+
+
+def get_day(time_s):
+    return datetime.fromtimestamp(time_s, UTC).date()
+
+
+def read_counts(store):
+    store.client.close()
+    return {(row.date, row.offer_id): row[3:] for row in read_store_rows(STORE_ID, store.directory)}
+
+
+def run_totals(*arguments, exit_code=0):
+    result = CliRunner().invoke(main, ["coupons", "totals", *map(str, arguments)], catch_exceptions=False)
+    assert result.exit_code == exit_code, result.output
+    return result.stderr if exit_code else list(csv.reader(io.StringIO(result.stdout.removeprefix("\ufeff"))))
+
+
+@settings(max_examples=25)
+@given(st.lists(st.sampled_from([*OFFER_IDS, "redeem", "redeem", "withdraw", "crash", "save", "wait"]), max_size=30))
+def test_totals_are_exact_through_crashes(tmp_path_factory, events):
+    store = Store(Coordinator(ManualClock()), tmp_path_factory.mktemp("state"))
+    prints, redemptions, decisions, redeemed = Counter(), Counter(), [], set()
+    for index, event in enumerate(events):
+        day = get_day(store.clock.true_s)
+        if event in OFFER_IDS:
+            decisions.append(store.client.select_offer([event]))
+            prints[day, event] += 1
+        elif event == "redeem" and decisions:
+            decision = decisions[index % len(decisions)]
+            store.client.record_outcome(decision.coupon_code, True)
+            redemptions[day, decision.offer_id] += decision not in redeemed
+            redeemed.add(decision)
+        elif event == "withdraw":
+            store.client.select_offer(checkout_id=(checkout_id := f"c{index:024x}-1"))
+            store.client.withdraw_checkout(checkout_id)
+        elif event == "crash":
+            write_journal(store)
+            store.restart_after_crash()
+        elif event in ("save", "wait"):
+            store.skip_time(11 if event == "save" else 7 * HOUR_S)
+    assert read_counts(store) == {key: (prints[key], redemptions[key]) for key in prints + redemptions}
+
+
+def test_offline_events_count_once_on_their_own_days(store):
+    now_s, decision = store.clock.true_s, OfflineDecision("t0123456789abcdef", 3, "apple")
+    for _ in range(2):
+        decision_id = store.client.import_decision(decision, now_s - 2 * DAY_S)
+        store.client.import_outcome(decision_id, True, now_s - DAY_S)
+        write_journal(store)
+        store.restart_after_crash()
+    for number, wrong_time_s in enumerate([0.0, now_s + 9 * DAY_S]):
+        store.client.import_decision(decision._replace(number=number), wrong_time_s)
+    assert list(read_counts(store).items()) == [
+        ((get_day(now_s - days * DAY_S), "apple"), counts) for days, counts in [(2, (1, 0)), (1, (0, 1)), (0, (2, 0))]
+    ]
+
+
+def test_redemption_counts_for_an_offer_that_the_learner_has_forgotten(store, monkeypatch):
+    monkeypatch.setattr(learner, "RETIRED_OFFER_COUNT", 0)
+    decision = store.client.select_offer(["apple"])
+    store.coordinator.apply_change(UpsertOffers(tuple(map(Offer, "abcd")), retires_others=True))
+    store.skip_time(HOUR_S)
+    assert store.client._decider.learner_offer_count == 4
+    store.client.record_outcome(decision.coupon_code, True)
+    assert read_counts(store) == {(get_day(store.clock.true_s), "apple"): (1, 1)}
+
+
+def test_only_the_oldest_days_expire(store, monkeypatch):
+    monkeypatch.setattr(daily_totals, "RETAINED_DAY_COUNT", 2)
+    days = []
+    for _ in range(3):
+        days.append(get_day(store.clock.true_s))
+        store.client.select_offer(["apple"])
+        store.skip_time(5 * DAY_S)
+    assert [day for day, _ in read_counts(store)] == days[1:]
+
+
+def test_files_are_summed_and_each_day_of_a_store_counts_once(tmp_path):
+    first, second, later = (tmp_path / f"{name}.csv" for name in ("first", "second", "later"))
+    first.write_text(HEADER + "001,2027-03-01,'=tea,10,1\n001,2027-03-02,'=tea,5,2\n")
+    second.write_text("Store ID;Date;Offer ID;Prints;Redemptions\r\n002;01.03.2027;=tea;1.200;3\r\nTotal;;;1.200;3\r\n")
+    later.write_text(HEADER + "001,2027-03-02,'=tea,6,2\n")
+    paths, options = (
+        [first, second, shutil.copy(first, tmp_path / "copy.csv")],
+        ["--date-order=dmy", "--decimal-mark=,"],
+    )
+    assert run_totals(*paths, *options)[1:] == [["2027-03-01", "'=tea", "1210", "4"], ["2027-03-02", "'=tea", "5", "2"]]
+    assert run_totals(*paths, *options, "--by=offer_id") == [
+        ["offer_id", "prints", "redemptions"],
+        ["'=tea", "1215", "6"],
+    ]
+    assert "different totals of store_id '001' for 2027-03-02" in run_totals(first, later, exit_code=1)
+    assert run_totals(first, later, "--last-day=2027-03-01", "--by=store_id")[1:] == [["001", "10", "1"]]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (HEADER + "1,2027-03-01,tea,1.5,0", "prints '1.5' is not a whole number"),
+        (HEADER + "1,2027-03-01,tea,1.2E+07,0", "prints '1.2E+07' was rounded"),
+        (HEADER + "1,,tea,1,0", "date '' is not a valid date"),
+        (HEADER + "1,2027-03-01,tea,1,0\n" * 2, "line 3: store_id '1' has offer_id 'tea' for 2027-03-01 on line 2"),
+        ("1,2027-03-01,tea,1,0\n" + HEADER, "line 1: totals are above the header"),
+        ("offer_id,prints,redemptions\ntea,1,0", "lacks the column date"),
+    ],
+)
+def test_invalid_file_is_refused(tmp_path, text, message):
+    (tmp_path / "totals.csv").write_text(text)
+    assert message in run_totals(tmp_path / "totals.csv", exit_code=1)
+
+
+@given(st.lists(st.lists(st.text('01-/.:e, "T', max_size=10) | st.just("2027-03-01"), max_size=6), max_size=3))
+def test_any_file_gives_rows_or_an_input_error(rows):
+    with tempfile.TemporaryDirectory() as directory:
+        (path := Path(directory) / "totals.csv").write_text(HEADER + "\n".join(map(",".join, rows)))
+        try:
+            assert len(read_file_rows(path, CsvOptions())) <= len(rows)
+        except InputError as error:
+            assert str(path) in str(error)
