@@ -16,7 +16,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fedbandit.coordinator.admin import schema
 from fedbandit.protocol.limits import Identifier, Version
-from fedbandit.protocol.store_config import HexKey
+from fedbandit.protocol.store_config import HexKey, ReplicaUrl
+from fedbandit.replication.configuration import Name
 from tests.admin.harness import run_chain, upload_evidence
 from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
@@ -67,10 +68,11 @@ def test_javascript_and_the_replica_match_the_same_texts(chain, flags):
     json.loads(json.dumps(get_openapi(chain)), object_hook=lambda node: patterns.append(node.get("pattern")))
     patterns = sorted(set(patterns) - {None})
     texts = ["0001", "Café 🍵", "A", "AZ", "0.3.0", "0" * 64, "0" * 65, "a\tb", "0001\n", "\n0001", "0" * 64 + "\n", ""]
+    texts += ["https://host:443", "https://[::1]", "https://host\n"]
     script = """const [patterns, texts, flags] = JSON.parse(require("fs").readFileSync(0));
         console.log(JSON.stringify(patterns.map(pattern => texts.map(text => RegExp(pattern, flags).test(text)))));"""
     output = subprocess.check_output(["node", "-e", script], input=json.dumps([patterns, texts, flags]), text=True)
-    sources = [get_args(each)[1].pattern for each in (Identifier, Version, HexKey)]
+    sources = [get_args(each)[1].pattern for each in (Identifier, Version, HexKey, Name, ReplicaUrl)]
     expected = [[re.search(source, text) is not None for text in texts] for source in sources]
     assert sorted(json.loads(output)) == sorted(expected)
 
@@ -130,13 +132,14 @@ def test_any_change_gets_a_summary_or_a_typed_refusal(chain, change_type, fields
 
 def test_metrics_cover_the_alert_rules(chain):
     _, body = send_request(chain, schema.METRICS_PATH, chain.run_command("token", "metrics").strip())
-    families = text_string_to_metric_families(body.decode())
+    families = list(text_string_to_metric_families(body.decode()))
     samples = {(item.name, *item.labels.values()): item.value for family in families for item in family.samples}
     assert samples["fedbandit_merged_increments_total",] == chain.admin.get_totals().merged_count
     assert samples["fedbandit_stores_by_last_contact", "never"] == 1
     assert samples["fedbandit_replica_available",] == 1
     alerted_names = set(re.findall(r"fedbandit_\w+", (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()))
-    assert alerted_names <= {name for name, *_ in samples}
+    gateway_names = {each.name for each in families if "gateway" in each.name}  # This chain has none, so no samples.
+    assert alerted_names <= {name for name, *_ in samples} | gateway_names
 
 
 @pytest.mark.skipif(shutil.which("promtool") is None, reason="needs Prometheus's promtool")
