@@ -29,6 +29,7 @@ from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_report import plan_report
 from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.coordinator.state.commands import ApplyChange, Command, Merge, Resend, Reserve, Tick
+from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.genesis import create_state, decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol import limits
@@ -145,6 +146,10 @@ def list_store_changes(chain: Chain) -> Iterator[tuple[str, changes.Change]]:
     yield "issue one token", changes.SetStoreToken(store_ids[-1], TOKEN_HASH)
     yield "exclude one store", changes.SetExcluded(store_ids[-1], True)
     yield "set the admin token", changes.SetAdminToken(TOKEN_HASH)
+    yield "add a user", changes.AddUser("maria", "editor", b"u" * 32)
+    yield "remove a user", changes.RemoveUser("maria")
+    yield "add a gateway", changes.SetGateway("gateway-1", Gateway("https://gateway.invalid", TOKEN_HASH))
+    yield "set the stores' URLs", changes.SetStoreUrls(("https://gateway.invalid",))
     yield "set the aggregator", changes.SetAggregator(None, "ab" * 32, is_forced=True)
 
 

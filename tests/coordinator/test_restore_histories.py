@@ -18,6 +18,7 @@ from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.coordinator.state.commands import ApplyChange, ReportSettings, Tick
 from fedbandit.coordinator.state.coordinator_state import add_to_totals
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE, view_rows
+from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.privacy.masking import create_mask
@@ -57,6 +58,10 @@ def draw_change(source):
             changes.SetCampaign(START_S, START_S + source.randint(1, 10**6)),
             changes.SetHoldout((store_id,), source.choice([(), (offer_id,)])),
             changes.SetAdminToken(token_hash),
+            changes.AddUser(source.choice("xy"), "editor", token_hash),
+            changes.RemoveUser(source.choice("xy")),
+            changes.SetGateway(store_id, source.choice([None, Gateway("https://gateway.invalid", token_hash)])),
+            changes.SetStoreUrls((f"https://{store_id}.invalid",)),
         ]
     )
 
@@ -90,6 +95,9 @@ def describe_state(state):
         "default_budget": state.default_budget,
         "holdout_offer_ids": state.holdout_offer_ids,
         "admin_token_hash": state.admin_token_hash,
+        "users": {name: record.user for name, record in state.users.items()},
+        "gateways": (state.gateways, state.store_urls),
+        "audit_trail": [(each.command_id, each.action) for each in state.audit_trail if each.action != "restore"],
         "aggregator_key": state.aggregation.aggregator_keys[-1:],
     }
 
@@ -324,6 +332,9 @@ def run_history(directory, seed):
             "default_budget",
             "holdout_offer_ids",
             "admin_token_hash",
+            "users",
+            "gateways",
+            "audit_trail",
             "aggregator_key",
         ):
             assert restored[name] == reference[name], (name, step.__name__)
@@ -342,7 +353,7 @@ def test_restores_change_no_total_evidence_ledger_offer_or_token(tmp_path, seed)
 
 
 def test_histories_apply_every_type_of_change(tmp_path_factory):
-    histories = [run_history(tmp_path_factory.mktemp("history"), seed) for seed in range(len(MASKED_SHARES))]
+    histories = [run_history(tmp_path_factory.mktemp("history"), seed) for seed in range(10)]
     assert set().union(*(history.applied_types for history in histories)) == set(get_args(changes.Change))
 
 

@@ -7,7 +7,7 @@ import secrets
 import ssl
 import time
 from pathlib import Path
-from typing import ClassVar, Generic, Self, TypeVar
+from typing import Generic, Self, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
@@ -17,6 +17,7 @@ from fedbandit.admin.watchdog import watch_connection
 from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
 from fedbandit.client.http.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
+from fedbandit.coordinator.audit.reports import ChangeEntry
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
@@ -51,7 +52,7 @@ class AdminRefusedError(RefusedError):
 class ServiceClient(Generic[ConfigT]):
     """Methods raise `RefusedError` for a final refusal, and `UnavailableError` after `retry_timeout_s` without one."""
 
-    token_advice: ClassVar[str]
+    token_advice: str
     """The message of the error for a token that is refused."""
 
     def __init__(self, config: ConfigT, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S) -> None:
@@ -87,6 +88,7 @@ class ServiceClient(Generic[ConfigT]):
             "authorization": f"Bearer {self.config.token}",
             "content-type": "application/json",
             "accept-encoding": "gzip",
+            "user-agent": schema.CLI_USER_AGENT,
         }
         try:
             with contextlib.closing(connection):
@@ -136,6 +138,11 @@ class AdminClient(ServiceClient[AdminConfig]):
         "or repeat `fedbandit token rotate` if it was interrupted"
     )
 
+    def __init__(self, config: AdminConfig, retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S) -> None:
+        super().__init__(config, retry_timeout_s)
+        if config.user is not None:
+            self.token_advice = f"the cluster does not accept the token of user {config.user!r}; ask an admin for one"
+
     @classmethod
     def open(cls, config_path: Path) -> Self:
         return cls(load_toml(config_path, AdminConfig))
@@ -160,6 +167,12 @@ class AdminClient(ServiceClient[AdminConfig]):
 
     def get_estimates(self, segment: str | None = None) -> list[schema.OfferEstimate]:
         return decode_body(self.export_records(schema.ESTIMATES_PATH, segment=segment), list[schema.OfferEstimate])
+
+    def get_users(self) -> list[schema.UserSummary]:
+        return decode_body(self.send_request(schema.USERS_PATH), list[schema.UserSummary])
+
+    def get_changes(self, **query: str | None) -> list[ChangeEntry]:
+        return decode_body(self.export_records(schema.AUDIT_PATH, **query), list[ChangeEntry])
 
     def export_records(self, path: str, **query: str | None) -> bytes:
         """Query parameters that are None are omitted."""

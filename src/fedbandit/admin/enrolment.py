@@ -39,6 +39,8 @@ class AdminConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     """The privacy mode of the stores that this operator enrols, and the most that their files may spend."""
     public_names: tuple[str, ...] = ()
     """Further names in the replicas' HTTPS certificates, such as a load balancer's."""
+    user: str | None = None
+    """Only in the file of a user, whose `token` it then holds. Nothing else in it is secret."""
 
 
 def convert_to_budget(privacy: PrivacyConfig) -> Budget:

@@ -72,6 +72,11 @@ class AdminSession:
     def _submit_change(self, change: Change, base_position: ChangePosition, *, is_retry: bool) -> ChangeReply:
         """Record `change` for a later restore, apply it, and record the cluster's confirmation."""
         command_id = secrets.token_hex(16)
+        if self.client.config.user is not None:  # A restore reads only the deployment's records.
+            reply = self.client.submit_command(command_id, change, base_position, is_retry)
+            if not reply.is_mirrored:
+                logger.warning("the change is in effect, but a restore can lose it: most settings.backup lack it")
+            return reply
         self.changes.add_change(command_id, ChangePosition(base_position.epoch, base_position.number + 1), change)
         try:
             reply = self.client.submit_command(command_id, change, base_position, is_retry)
@@ -91,6 +96,8 @@ class AdminSession:
 
         A failure, as in a read-only directory, fails no command, because each replica keeps a copy too.
         """
+        if self.client.config.user is not None:
+            return
         with contextlib.suppress(FedbanditError, OSError):
             if position is None or not self.changes.has_settings(*position):
                 self.changes.save_settings(self.client.send_request(SETTINGS_PATH))

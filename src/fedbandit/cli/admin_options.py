@@ -16,6 +16,13 @@ def _open_session(context: click.Context, _parameter: click.Parameter, path: Pat
     return AdminSession(find_admin_config(path))
 
 
+def _open_deployment_session(context: click.Context, parameter: click.Parameter, path: Path) -> AdminSession:
+    session = _open_session(context, parameter, path)
+    if (user := session.client.config.user) is not None:
+        raise click.BadParameter(f"{path} is the file of user {user!r}, and this needs the deployment's admin.toml")
+    return session
+
+
 def find_admin_config(path: Path) -> Path:
     if path.is_dir():
         path /= ADMIN_FILE_NAME
@@ -39,7 +46,8 @@ create_config_option = functools.partial(
     show_default=True,
     envvar=CONFIG_VARIABLE,
     show_envvar=True,
-    help="The operator's configuration file, or the directory that holds it.",
+    help="The deployment's admin.toml or its directory, or a user's file from `users add`.",
 )
 session_option = create_config_option("session", callback=_open_session)
+deployment_session_option = create_config_option("session", callback=_open_deployment_session)
 dry_run_option = click.option("--dry-run", "is_dry_run", is_flag=True, help="Show the changes without applying them.")

@@ -34,6 +34,7 @@ from fedbandit.coordinator.state.commands import ApplyChange, Merge, ReportRollb
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.coordinator.state.uploads import authenticate_store
+from fedbandit.coordinator.users.sign_ins import SignInTracker
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import PENDING_HOLD_S
@@ -64,6 +65,7 @@ class Coordinator:
         self.routes = routes
         self.response_counts: Counter[int] = Counter()
         self.reports = ReportForwarder(group_commit, config)
+        self.sign_ins = SignInTracker()
         self._status_reporter = StatusReporter(config)
         self._settings_mirror = SettingsMirror(group_commit, config)
         self._machine = group_commit.replicated.machine

@@ -1,18 +1,12 @@
-"""The read-only dashboard, rendered from privatized and public data only. Every answer, errors included, is a page."""
+"""The read-only dashboard, rendered from privatized and public data only."""
 
 import asyncio
-import base64
-import functools
-import hashlib
-import hmac
-from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from typing import Any
 
-import jinja2
 from msgspec.structs import replace
 
-from fedbandit.coordinator.admin import formatting, handlers, history, schema
+from fedbandit.coordinator.admin import handlers, history, schema
 from fedbandit.coordinator.admin.offer_reports import (
     Totals,
     capture_totals,
@@ -22,7 +16,7 @@ from fedbandit.coordinator.admin.offer_reports import (
 )
 from fedbandit.coordinator.admin.rankings import Rankings, ReportSource, build_rankings, capture_source, estimate_gain
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
-from fedbandit.coordinator.admin.tokens import derive_token
+from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.results.combination import ReportSizeError
@@ -30,63 +24,28 @@ from fedbandit.coordinator.results.tables import CHAIN, SERVED_SHARE
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.errors import InputError, ProtocolError
+from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
-from fedbandit.server.http import BASIC_CHALLENGE, HttpRequest, Response, build_operator_response, hash_token
+from fedbandit.server.http import HttpRequest, Response
 
-HTML_TYPE = "text/html; charset=utf-8"
 MAX_ROW_COUNT = 100
 MAX_READ_COUNT = 3_000_000
 """The stored rates that listing every segment's leader may need, which take about a second."""
 MAX_MISSED_TICK_COUNT = 4
 """A healthy replica reports its clock to the log once a second. It counts as down after this many missed reports."""
 
-_LOADER = jinja2.PackageLoader(__package__)
-_ENVIRONMENT = jinja2.Environment(
-    loader=_LOADER, autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
-)
-_SCRIPT = _LOADER.get_source(_ENVIRONMENT, "refresh.js")[0]
-_ENVIRONMENT.globals.update(dates=schema.DashboardQuery(), formatting=formatting, schema=schema, script=_SCRIPT)
-_CONTENT_SECURITY_POLICY = (
-    f"default-src 'none'; script-src 'sha256-{base64.b64encode(hashlib.sha256(_SCRIPT.encode()).digest()).decode()}'; "
-    "connect-src 'self'; form-action 'self'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"
-)
 
-Handler = Callable[[Coordinator, HttpRequest], Awaitable[Response]]
-
-
-def serve_viewers(handler: Handler) -> Handler:
-    """Accept the viewer token and the admin token, and turn refusals into pages."""
-
-    @functools.wraps(handler)
-    async def handle_request(coordinator: Coordinator, request: HttpRequest) -> Response:
-        try:
-            _check_access(coordinator, request.token_hash)
-            return await handler(coordinator, request)
-        except RefusedError as error:
-            refusal = error.refusal
-        except (InputError, ProtocolError) as error:
-            refusal = Refusal(RefusalCode.MALFORMED, str(error))
-        headers = [BASIC_CHALLENGE] if refusal.code is RefusalCode.UNAUTHENTICATED else []
-        page = render_page("error.html", *headers, refusal=refusal, replica=None)
-        return replace(page, status=refusal.code.http_status)
-
-    return handle_request
-
-
-@serve_viewers
 @register_report()
 async def get_overview(context: ReportContext, request: HttpRequest) -> Response:
     query, state = handlers.parse_query(request, schema.DashboardQuery), context.state
     replica_names = [member.name for member in context.config.replication.members]
-    values = await describe_campaign(state, _convert_query(query), context.clock.scale) | {
+    values: dict[str, Any] = await describe_campaign(state, _convert_query(query), context.clock.scale) | {
         "replica_states": _describe_replicas(state, replica_names),
         "dates": query,
     }
-    return render_page("overview.html", replica=context.build_status(), **values)
+    return render_page("overview.html", **(describe_visit(context, request) | values))
 
 
-@serve_viewers
 @register_report()
 async def get_stores(context: ReportContext, request: HttpRequest) -> Response:
     query, state = handlers.parse_query(request, schema.StoresQuery), context.state
@@ -98,11 +57,14 @@ async def get_stores(context: ReportContext, request: HttpRequest) -> Response:
         records += batch
         if len(records) > MAX_ROW_COUNT:
             break
-    values = {"query": query, "records": records[:MAX_ROW_COUNT], "is_truncated": len(records) > MAX_ROW_COUNT}
-    return render_page("stores.html", replica=context.build_status(), time_s=state.time_ms / 1000, **values)
+    values: dict[str, Any] = {
+        "query": query,
+        "records": records[:MAX_ROW_COUNT],
+        "is_truncated": len(records) > MAX_ROW_COUNT,
+    }
+    return render_page("stores.html", time_s=state.time_ms / 1000, **(describe_visit(context, request) | values))
 
 
-@serve_viewers
 async def refuse_unknown_page(coordinator: Coordinator, request: HttpRequest) -> Response:
     raise RefusedError(Refusal(RefusalCode.NOT_FOUND, f"there is no page {request.path[:100]!r}"))
 
@@ -117,21 +79,25 @@ async def describe_campaign(
 
 
 def _convert_query(query: schema.DashboardQuery) -> schema.ResultsQuery:
-    """A form sends an empty value for a field that is not filled in."""
+    start_s, end_s = convert_days(query.first_day, query.last_day)
+    return schema.ResultsQuery(segment=query.segment, campaign=query.campaign, start_s=start_s, end_s=end_s)
+
+
+def convert_days(first_day: str, last_day: str) -> tuple[float | None, float | None]:
+    """Return the start and the end of a range of UTC days. A form sends an empty value for no limit."""
     try:
         start_s, last_s = (
             datetime.strptime(text, "%Y-%m-%d").replace(tzinfo=UTC).timestamp() if text else None
-            for text in (query.first_day, query.last_day)
+            for text in (first_day, last_day)
         )
     except ValueError as error:
         raise ProtocolError(
             f"invalid query: first_day and last_day must be dates such as 2027-03-01: {error}"
         ) from error
     if start_s is not None and last_s is not None and last_s < start_s:
-        raise ProtocolError(f"invalid query: last_day {query.last_day} is before first_day {query.first_day}")
+        raise ProtocolError(f"invalid query: last_day {last_day} is before first_day {first_day}")
     end_s = None if last_s is None else max(last_s + DAY_S, 1.0)
-    start_s = None if start_s is None else max(start_s, 0.0)
-    return schema.ResultsQuery(segment=query.segment, campaign=query.campaign, start_s=start_s, end_s=end_s)
+    return None if start_s is None else max(start_s, 0.0), end_s
 
 
 def _describe_results(source: ReportSource, query: schema.ResultsQuery, totals: Totals | None) -> dict[str, Any]:
@@ -180,22 +146,6 @@ def _find_leader(rankings: Rankings, scope: int) -> dict[str, Any] | None:
         "value": rankings.compute_values(scope)[order[0]],
         "probability": rankings.compute_best_probabilities(scope)[order[0]],
     }
-
-
-def _check_access(coordinator: Coordinator, token_hash: bytes) -> None:
-    if not coordinator.group_commit.has_state:
-        name, detail = coordinator.config.name, coordinator.group_commit.log.get_status().detail
-        message = f"{name} has not loaded the chain's state, so it cannot show it: {detail}"
-        raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, message))
-    viewer_hash = hash_token(derive_token(coordinator.state.admin_token_hash, "viewer"))
-    if not (hmac.compare_digest(token_hash, viewer_hash) or coordinator.is_authorized(token_hash)):
-        message = "sign in with any user name, and the output of `fedbandit token viewer` as the password"
-        raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, message))
-
-
-def render_page(template_name: str, *headers: tuple[str, str], **context: Any) -> Response:
-    page = _ENVIRONMENT.get_template(template_name).render(context).encode()
-    return build_operator_response(page, HTML_TYPE, ("content-security-policy", _CONTENT_SECURITY_POLICY), *headers)
 
 
 def _describe_replicas(state: CoordinatorState, replica_names: list[str]) -> dict[str, str]:

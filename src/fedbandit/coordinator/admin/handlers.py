@@ -1,7 +1,6 @@
 """Handlers of the admin routes. They run in the core, except for a large chain's reports."""
 
 import asyncio
-import hmac
 import logging
 from collections.abc import AsyncIterator, Container, Sequence
 from typing import TypeVar
@@ -15,9 +14,9 @@ from fedbandit.coordinator.admin.exports import encode_csv, encode_json_array
 from fedbandit.coordinator.admin.metrics import Scrape
 from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterate_estimates, iterate_gains
 from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
-from fedbandit.coordinator.admin.tokens import derive_token
-from fedbandit.coordinator.operator_changes.change_api import check_new_command
-from fedbandit.coordinator.operator_changes.changes import ChangeSummary, SetTime
+from fedbandit.coordinator.audit import reports as audit
+from fedbandit.coordinator.operator_changes.change_api import check_author, check_new_command
+from fedbandit.coordinator.operator_changes.changes import ChangeReply, ChangeSummary, SetTime
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
@@ -35,7 +34,6 @@ from fedbandit.server.http import (
     Response,
     build_json_response,
     build_operator_response,
-    hash_token,
 )
 
 logger = logging.getLogger(__name__)
@@ -92,6 +90,21 @@ async def get_gains(context: ReportContext, request: HttpRequest) -> Response:
     return await _export_records("gains", query.format, schema.GainEstimate, iterate_gains(state, query))
 
 
+@register_report()
+async def get_audit_trail(context: ReportContext, request: HttpRequest) -> Response:
+    query, trail = parse_query(request, audit.AuditQuery), context.state.audit_trail
+    if query.format == "json":
+        return await _export_records("changes", "json", audit.ChangeEntry, audit.iterate_entries(trail, query))
+    return await _export_records("changes", "csv", audit.ChangeRow, audit.iterate_rows(trail, query))
+
+
+async def get_users(coordinator: Coordinator, request: HttpRequest) -> Response:
+    records = sorted(coordinator.state.users.items())
+    return build_json_response(
+        [schema.UserSummary(name, each.user.role, each.time_ms / 1000) for name, each in records if each.user.role]
+    )
+
+
 async def get_backup(coordinator: Coordinator, request: HttpRequest) -> Response:
     snapshot = await coordinator.group_commit.encode_snapshot()
     content = await asyncio.to_thread(encode_backup, coordinator.config.replication.cluster_id, snapshot.state)
@@ -122,35 +135,32 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
         keeps_period_start=True,
         base_position=body.base_position,
         is_retry=body.is_retry,
+        interface="cli" if request.headers.get("user-agent") == schema.CLI_USER_AGENT else "api",
     )
     if isinstance(body.change, SetTime) and body.command_id not in coordinator.state.change_outcomes:
         check_clock_agrees(body.change.time_s, coordinator.clock.get_time_s())
     if body.is_dry_run:
         check_new_command(coordinator.state, command)
         return build_json_response(plan_change(coordinator.state, body.change).summary)
+    return build_json_response(await submit_command(coordinator, command))
+
+
+async def submit_command(coordinator: Coordinator, command: ApplyChange) -> ChangeReply:
+    """Every interface makes its changes through this function."""
+    check_author(coordinator.state, command)
     reply = await coordinator.submit_change(command)
     counts = {name: getattr(reply, name) for name in ChangeSummary.__struct_fields__}
-    fields = {"change": body.change.__struct_config__.tag, "command_id": body.command_id}
+    fields = {"change": command.change.__struct_config__.tag, "command_id": command.command_id}
     logger.info("applied an operator's change", extra={"fields": fields | counts})
-    return build_json_response(reply)
+    return reply
 
 
 async def redirect_to_dashboard(coordinator: Coordinator, request: HttpRequest) -> Response:
     return Response(302, b"", [("location", schema.DASHBOARD_PATH)])
 
 
-async def get_metrics(coordinator: Coordinator, request: HttpRequest) -> Response:
-    if not coordinator.group_commit.has_state:
-        raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, "the replica has not loaded its state"))
-    state = coordinator.state
-    if not hmac.compare_digest(request.token_hash, hash_token(derive_token(state.admin_token_hash, "metrics"))):
-        message = "the metrics token is missing or wrong; `fedbandit token metrics` prints it"
-        raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, message))
-    return await _encode_metrics(coordinator, request)
-
-
 @register_report()
-async def _encode_metrics(context: ReportContext, request: HttpRequest) -> Response:
+async def get_metrics(context: ReportContext, request: HttpRequest) -> Response:
     state = context.state
     scrape = Scrape(
         clock_offset_s=context.clock.get_time_s() - state.time_ms / 1000,

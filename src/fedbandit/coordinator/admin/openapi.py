@@ -16,8 +16,9 @@ from fedbandit.server.routes import HEALTH_PATH, READY_PATH
 
 _TOKEN_DESCRIPTIONS = {
     "storeToken": "The `token` in the store's store.toml.",
-    "adminToken": "The `token` in admin.toml. A GET also accepts it as the password of HTTP Basic authentication.",
-    "viewerToken": "The output of `fedbandit token viewer`, or the admin token, also as a Basic password.",
+    "adminToken": "The `token` in admin.toml, or that of a user with the role that the operation's description names. "
+    "A GET also accepts it as the password of HTTP Basic authentication.",
+    "viewerToken": "The output of `fedbandit token viewer`, the admin token or a user's, also as a Basic password.",
     "metricsToken": "The output of `fedbandit token metrics`.",
 }
 _DESCRIPTION = (
@@ -36,6 +37,7 @@ class Operation:
     request: tuple[str, Any] | None = None
     query: type[msgspec.Struct] | None = None
     token: str | None = "adminToken"
+    description: str = ""
 
 
 STORE_OPERATIONS = [
@@ -90,6 +92,8 @@ def _describe_operation(operation: Operation, schemas: dict[str, Any]) -> dict[s
             },
         },
     }
+    if operation.description:
+        description["description"] = operation.description
     if operation.request:
         content = describe_content(dict([operation.request]), schemas)
         description["requestBody"] = {"required": True, "content": content}

@@ -1,41 +1,62 @@
-"""The admin routes. One table defines both their dispatch and their OpenAPI description."""
+"""The admin routes. Their tables define the dispatch, the permission of each, and the OpenAPI description."""
+
+import dataclasses
+from typing import NamedTuple
 
 from fedbandit.coordinator.admin import dashboard, handlers, schema
-from fedbandit.coordinator.admin.dashboard import HTML_TYPE
+from fedbandit.coordinator.admin.guards import FormHandler, guard_api, guard_form, guard_page
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
+from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry
+from fedbandit.coordinator.console import audit_page, paths, sign_in
+from fedbandit.coordinator.console.rendering import HTML_TYPE
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReply
+from fedbandit.coordinator.reporting.dispatch import RouteHandler
 from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.users.access import Permission
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.server.http import JSON_TYPE, HttpRequest, Response, build_json_response
 from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus
-from fedbandit.server.routes import Route, Routes
+from fedbandit.server.routes import Routes
+
+
+class ApiRoute(NamedTuple):
+    permission: Permission
+    handler: RouteHandler
+    operation: Operation
+    needs_quorum: bool = True
 
 
 async def get_openapi(coordinator: Coordinator, request: HttpRequest) -> Response:
     return build_json_response(_DOCUMENT)
 
 
-_TABLE: list[tuple[Route[Coordinator], Operation]] = [
-    (
-        Route(handlers.get_status),
+_API_ROUTES = [
+    ApiRoute(
+        Permission.READ,
+        handlers.get_status,
         Operation("GET", schema.STATUS_PATH, "Summarize the chain", {JSON_TYPE: schema.ChainStatus}),
     ),
-    (
-        Route(handlers.get_replica, needs_quorum=False),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_replica,
         Operation("GET", REPLICA_PATH, "Describe this replica", {JSON_TYPE: ReplicaStatus}),
+        needs_quorum=False,
     ),
-    (
-        Route(handlers.get_offers),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_offers,
         Operation("GET", schema.OFFERS_PATH, "Get the catalogue", {JSON_TYPE: Catalogue}),
     ),
-    (
-        Route(handlers.get_totals),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_totals,
         Operation("GET", schema.TOTALS_PATH, "Get the sums of all increments", {JSON_TYPE: schema.ChainTotals}),
     ),
-    (
-        Route(handlers.get_stores),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_stores,
         Operation(
             "GET",
             schema.STORES_PATH,
@@ -44,8 +65,9 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
             query=schema.StoresQuery,
         ),
     ),
-    (
-        Route(handlers.get_estimates),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_estimates,
         Operation(
             "GET",
             schema.ESTIMATES_PATH,
@@ -54,8 +76,9 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
             query=schema.ResultsQuery,
         ),
     ),
-    (
-        Route(handlers.get_gains),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_gains,
         Operation(
             "GET",
             schema.GAINS_PATH,
@@ -64,30 +87,98 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
             query=schema.ResultsQuery,
         ),
     ),
-    (
-        Route(handlers.post_change),
+    ApiRoute(
+        Permission.EDIT,
+        handlers.post_change,
         Operation(
             "POST",
             schema.CHANGES_PATH,
-            "Apply one change atomically",
+            "Apply one change atomically. An editor can change only offers and the campaign",
             {JSON_TYPE: ChangeReply},
             request=(JSON_TYPE, schema.ChangeRequest),
         ),
     ),
-    (
-        Route(handlers.get_position),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_audit_trail,
+        Operation(
+            "GET",
+            schema.AUDIT_PATH,
+            "List the audit trail, oldest first",
+            {JSON_TYPE: list[ChangeEntry], CSV_TYPE: str},
+            query=AuditQuery,
+        ),
+    ),
+    ApiRoute(
+        Permission.ADMINISTER,
+        handlers.get_users,
+        Operation("GET", schema.USERS_PATH, "List the users", {JSON_TYPE: list[schema.UserSummary]}),
+    ),
+    ApiRoute(
+        Permission.READ,
+        handlers.get_position,
         Operation("GET", schema.POSITION_PATH, "Get the base_position for a change", {JSON_TYPE: ChangePosition}),
     ),
-    (
-        Route(handlers.get_backup),
+    ApiRoute(
+        Permission.ADMINISTER,
+        handlers.get_backup,
         Operation("GET", schema.BACKUP_PATH, "Download the replicated state", {BINARY_TYPE: str}),
     ),
-    (
-        Route(handlers.get_settings),
+    ApiRoute(
+        Permission.ADMINISTER,
+        handlers.get_settings,
         Operation("GET", SETTINGS_PATH, "Download the settings that a restore keeps", {BINARY_TYPE: str}),
     ),
-    (
-        Route(dashboard.get_overview, is_public=True, needs_quorum=False),
+    ApiRoute(
+        Permission.METRICS,
+        handlers.get_metrics,
+        Operation("GET", schema.METRICS_PATH, "Get Prometheus metrics", {METRICS_TYPE: str}, token="metricsToken"),
+        needs_quorum=False,
+    ),
+    ApiRoute(
+        Permission.PUBLIC,
+        get_openapi,
+        Operation("GET", schema.OPENAPI_PATH, "Get this description", {JSON_TYPE: dict}, token=None),
+        needs_quorum=False,
+    ),
+]
+
+_PAGES: dict[str, tuple[Permission, RouteHandler]] = {
+    "/": (Permission.PUBLIC, sign_in.get_root),
+    f"{schema.DASHBOARD_PATH}/": (Permission.PUBLIC, handlers.redirect_to_dashboard),
+    paths.SIGN_IN: (Permission.PUBLIC, sign_in.get_form),
+    f"{schema.DASHBOARD_PATH}/*": (Permission.DASHBOARD, dashboard.refuse_unknown_page),
+    schema.DASHBOARD_PATH: (Permission.DASHBOARD, dashboard.get_overview),
+    schema.DASHBOARD_STORES_PATH: (Permission.DASHBOARD, dashboard.get_stores),
+    schema.DASHBOARD_STORES_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_stores),
+    schema.DASHBOARD_ESTIMATES_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_estimates),
+    schema.DASHBOARD_GAINS_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_gains),
+    paths.CHANGES: (Permission.READ, audit_page.get_changes),
+    paths.CHANGES_EXPORT: (Permission.READ, handlers.get_audit_trail),
+}
+
+_FORMS: dict[str, tuple[Permission, FormHandler]] = {
+    paths.SIGN_IN: (Permission.PUBLIC, sign_in.sign_in),
+    paths.SIGN_OUT: (Permission.PUBLIC, sign_in.sign_out),
+}
+
+PERMISSIONS = {
+    **{(each.operation.method, each.operation.path): each.permission for each in _API_ROUTES},
+    **{("GET", path): permission for path, (permission, _) in _PAGES.items()},
+    **{("POST", path): permission for path, (permission, _) in _FORMS.items()},
+}
+ROUTES: Routes[Coordinator] = {
+    **{
+        (operation.method, operation.path): guard_api(handler, permission, needs_quorum=needs_quorum)
+        for permission, handler, operation, needs_quorum in _API_ROUTES
+    },
+    **{("GET", path): guard_page(handler, permission) for path, (permission, handler) in _PAGES.items()},
+    **{("POST", path): guard_form(handler, permission) for path, (permission, handler) in _FORMS.items()},
+}
+_DOCUMENT = build_document(
+    [
+        *STORE_OPERATIONS,
+        *(dataclasses.replace(each.operation, description=f"For {each.permission.value}.") for each in _API_ROUTES),
         Operation(
             "GET",
             schema.DASHBOARD_PATH,
@@ -96,29 +187,6 @@ _TABLE: list[tuple[Route[Coordinator], Operation]] = [
             query=schema.DashboardQuery,
             token="viewerToken",
         ),
-    ),
-    (
-        Route(handlers.get_metrics, is_public=True, needs_quorum=False),
-        Operation("GET", schema.METRICS_PATH, "Get Prometheus metrics", {METRICS_TYPE: str}, token="metricsToken"),
-    ),
-    (
-        Route(get_openapi, is_public=True, needs_quorum=False),
-        Operation("GET", schema.OPENAPI_PATH, "Get this description", {JSON_TYPE: dict}, token=None),
-    ),
-]
-
-_BROWSER_HANDLERS = {
-    "/": handlers.redirect_to_dashboard,
-    f"{schema.DASHBOARD_PATH}/": handlers.redirect_to_dashboard,
-    f"{schema.DASHBOARD_PATH}/*": dashboard.refuse_unknown_page,
-    schema.DASHBOARD_STORES_PATH: dashboard.get_stores,
-    schema.DASHBOARD_STORES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_stores),
-    schema.DASHBOARD_ESTIMATES_EXPORT_PATH: dashboard.serve_viewers(handlers.get_estimates),
-    schema.DASHBOARD_GAINS_EXPORT_PATH: dashboard.serve_viewers(handlers.get_gains),
-}
-
-ROUTES: Routes[Coordinator] = {
-    **{("GET", path): Route(item, is_public=True, needs_quorum=False) for path, item in _BROWSER_HANDLERS.items()},
-    **{(operation.method, operation.path): route for route, operation in _TABLE},
-}
-_DOCUMENT = build_document([*STORE_OPERATIONS, *(operation for _, operation in _TABLE), *PROBE_OPERATIONS])
+        *PROBE_OPERATIONS,
+    ]
+)

@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 from fedbandit.coordinator.state.accounts import Budget
+from fedbandit.coordinator.users.records import Role
 from fedbandit.protocol.limits import Count, Seconds
 
 STATUS_PATH = "/admin/v2/status"
@@ -17,6 +18,8 @@ ESTIMATES_PATH = "/admin/v2/estimates"
 GAINS_PATH = "/admin/v2/gains"
 CHANGES_PATH = "/admin/v2/changes"
 POSITION_PATH = "/admin/v2/position"
+AUDIT_PATH = "/admin/v2/audit"
+USERS_PATH = "/admin/v2/users"
 BACKUP_PATH = "/admin/v2/backup"
 DASHBOARD_PATH = "/dashboard"
 DASHBOARD_STORES_PATH = "/dashboard/stores"
@@ -25,6 +28,8 @@ DASHBOARD_ESTIMATES_EXPORT_PATH = "/dashboard/export/estimates"
 DASHBOARD_GAINS_EXPORT_PATH = "/dashboard/export/gains"
 METRICS_PATH = "/metrics"
 OPENAPI_PATH = "/openapi.json"
+CLI_USER_AGENT = "fedbandit-cli"
+"""The audit trail names the interface `cli` for it, and `api` for any other."""
 
 Condition = Literal[
     "silent",
@@ -203,6 +208,12 @@ class GainEstimate(Body, frozen=True):
     gain_upper: float | None
     is_final: bool
     """Whether late evidence can no longer change it."""
+
+
+class UserSummary(Body, frozen=True):
+    name: str
+    role: Role
+    added_s: float
 
 
 class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -7,6 +7,8 @@ from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.users.access import check_permission, find_principal, get_change_permission
+from fedbandit.coordinator.users.user_changes import check_user_change
 from fedbandit.protocol import limits
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import encode_message
@@ -17,7 +19,12 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 _CONFLICT = Refusal(RefusalCode.CONFLICT, "a change or a restore since base_position conflicts with this change")
 
 
+def check_author(state: CoordinatorState, command: ApplyChange) -> None:
+    check_permission(find_principal(state, command.token_hash), get_change_permission(command.change))
+
+
 def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
+    check_author(state, command)
     if has_conflict(state, command):
         raise RefusedError(_CONFLICT)
     check_new_change(state, command.change)
@@ -33,6 +40,8 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
         for offer in change.offers:
             _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
         _check_catalogue_size(state, change)
+    elif isinstance(change, changes.AddUser | changes.RemoveUser):
+        check_user_change(state, change)
     elif isinstance(change, changes.SetHoldout) and change.offer_ids:
         _check_holdout(state, change)
     elif isinstance(change, changes.SetAggregator) and not change.is_forced:
@@ -47,9 +56,8 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
 def build_change_reply(state: CoordinatorState, command: ApplyChange) -> changes.ChangeReply:
     """Call it once `command` or another with its ID was logged. Raises `InputError` or `RefusedError`."""
     outcome, receipt = state.change_outcomes.get(command.command_id), state.change_receipts.get(command.command_id)
-    if outcome is None and command.admin_token_hash != state.admin_token_hash:
-        raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the admin token is no longer valid"))
     if outcome is None:
+        check_author(state, command)
         raise RefusedError(_CONFLICT)
     if isinstance(outcome, str):
         raise InputError(outcome)

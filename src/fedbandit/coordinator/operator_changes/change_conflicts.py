@@ -87,7 +87,7 @@ def _list_stripes(change: Change) -> Iterable[int]:
             return [_CAMPAIGN_STRIPE]
         case changes.SetHoldout():
             return [_HOLDOUT_STRIPE]
-        case changes.SetAdminToken():
+        case changes.SetAdminToken() | changes.AddUser() | changes.RemoveUser():
             return [_ADMIN_TOKEN_STRIPE]
         case changes.SetAggregator() | changes.SetGateway() | changes.SetStoreUrls():
             return [_AGGREGATOR_STRIPE]

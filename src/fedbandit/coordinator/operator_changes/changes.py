@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from fedbandit.coordinator.state.accounts import Budget, IncrementLimit
 from fedbandit.coordinator.state.gateways import Gateway, StoreUrls
+from fedbandit.coordinator.users.records import Role, UserName
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_STORE_COUNT, Count, Digest, Identifier, OfferValue, Seconds
 from fedbandit.protocol.own_budget import RenewalMilliseconds
@@ -148,6 +149,20 @@ class SetStoreUrls(OperatorChange, frozen=True, tag="set_store_urls"):
     urls: StoreUrls
 
 
+class AddUser(OperatorChange, frozen=True, tag="add_user"):
+    """`token_hash` is the SHA-256 of a long random token."""
+
+    name: UserName
+    role: Role
+    token_hash: Digest
+
+
+class RemoveUser(OperatorChange, frozen=True, tag="remove_user"):
+    """Ends the user's token and sessions."""
+
+    name: UserName
+
+
 Change = (
     UpsertStores
     | SetStoreToken
@@ -165,6 +180,8 @@ Change = (
     | SetAggregator
     | SetDefaultBudget
     | SetTime
+    | AddUser
+    | RemoveUser
     | SetGateway
     | SetStoreUrls
 )

@@ -7,6 +7,8 @@ from typing import TypeVar, assert_never
 
 from msgspec.structs import replace
 
+from fedbandit.coordinator.audit.differences import Origin, build_entry
+from fedbandit.coordinator.audit.trail import add_entry
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict, record_stripes
 from fedbandit.coordinator.operator_changes.changes import (
@@ -25,6 +27,9 @@ from fedbandit.coordinator.state.default_budget import get_default_budget
 from fedbandit.coordinator.state.gateways import MAX_GATEWAY_COUNT, Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.time_correction import plan_campaign_start, write_time
+from fedbandit.coordinator.users.access import find_author
+from fedbandit.coordinator.users.records import User, UserRecord
+from fedbandit.coordinator.users.user_changes import plan_user_change
 from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT, MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
@@ -39,7 +44,7 @@ T = TypeVar("T")
 
 @dataclass(frozen=True)
 class Plan:
-    """The values that a change replaces or adds."""
+    """The values that a change replaces or adds. The audit trail compares each with the state's field of that name."""
 
     summary: ChangeSummary
     accounts: Sequence[Account] = ()
@@ -49,27 +54,31 @@ class Plan:
     aggregator_keys: tuple[str, ...] | None = None
     default_budget: Budget | None = None
     logged_time: LoggedTime | None = None
+    users: Mapping[str, User] | None = None
+    """Only those that change."""
     gateways: dict[str, Gateway] | None = None
     store_urls: tuple[str, ...] | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
     """Record the outcome of an authorized command in `state.change_outcomes`, unless it is there or conflicts."""
-    if command.command_id in state.change_outcomes or command.admin_token_hash != state.admin_token_hash:
+    author = find_author(state, command.token_hash, command.change)
+    if command.command_id in state.change_outcomes or author is None:
         return
     if has_conflict(state, command) or command.checked_position not in (None, state.change_position):
         return
+    position = changes.ChangePosition(state.version.epoch, state.change_count + 1)
+    origin = Origin(position, command.command_id, author.name, command.interface)
     previous_catalogue = state.catalogue
     try:
         if state.log_format_version == 2 and isinstance(command.change, changes.UpsertStores):  # Empty ones counted.
             names = state.segments.keys() | {enrolment.segment for enrolment in command.change.stores}
             _check_limit("segments", len(names), MAX_SEGMENT_COUNT)
-        summary = apply_change(state, command.change, command.keeps_period_start)
+        summary = apply_change(state, command.change, command.keeps_period_start, origin)
     except InputError as error:
         record_outcome(state, command.command_id, str(error), None)
     else:
         record_stripes(state, command.change, previous_catalogue)
-        position = changes.ChangePosition(state.version.epoch, state.change_count)
         record_writes(state, command.change, previous_catalogue, position)
         digest = compute_change_digest(command.change)
         receipt = ChangeReceipt(*position, state.time_ms, digest)
@@ -88,10 +97,19 @@ def record_outcome(
         state.change_receipts.pop(oldest_id, None)
 
 
-def apply_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> ChangeSummary:
+def apply_change(
+    state: CoordinatorState, change: Change, keeps_period_start: bool = True, origin: Origin | None = None
+) -> ChangeSummary:
+    """Only the changes that build a new chain's first state have no `origin`, and are not in the audit trail."""
     plan = plan_change(state, change, keeps_period_start)
+    if origin is not None and state.log_format_version >= 5:
+        state.audit_trail = add_entry(state.audit_trail, build_entry(state, change, plan, origin))
     write_plan(state, plan)
     state.change_count += 1
+    if plan.users is not None:
+        epoch, number = state.change_position if origin is None else origin.position
+        records = {name: UserRecord((epoch, number), state.time_ms, user) for name, user in plan.users.items()}
+        state.users = state.users | records
     return plan.summary
 
 
@@ -242,6 +260,9 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             return Plan(_count_changes([(state.store_urls, change.urls)]), store_urls=change.urls)
         case changes.SetDefaultBudget():
             return Plan(_count_changes([(state.default_budget, change.budget)]), default_budget=change.budget)
+        case changes.AddUser() | changes.RemoveUser():
+            summary, users = plan_user_change(state, change)
+            return Plan(summary, users=users)
         case changes.SetTime():
             logged_time = state.logged_time.apply_correction(to_milliseconds(change.time_s))
             catalogue = plan_campaign_start(state, logged_time.time_ms)

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from fedbandit.coordinator.audit.trail import merge_trails
 from fedbandit.coordinator.operator_changes.change_conflicts import record_stripes
 from fedbandit.coordinator.operator_changes.changes import ChangeSummary
 from fedbandit.coordinator.operator_changes.operator_commands import (
@@ -25,6 +26,7 @@ from fedbandit.coordinator.results.periods import copy_recent_results, merge_res
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery
 from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState, Recovery
+from fedbandit.coordinator.users.records import merge_users
 from fedbandit.protocol.view import ViewVersion
 
 _SETTING_NAMES = (
@@ -78,6 +80,8 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         time_correction_number=state.logged_time.correction_number,
         time_correction_ms=state.logged_time.correction_ms,
         created_ms=state.created_ms,
+        users=state.users,
+        audit_trail=state.audit_trail,
         gateways=state.gateways,
         store_urls=state.store_urls,
     )
@@ -98,6 +102,7 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
         contiguous_counts=settings.contiguous_counts,
     )
     state.resend_allowance += 1
+    state.sessions = {}  # Any of them may have ended since.
     # A store can have received another catalogue since this state's time.
     state.contacts = {key: replace(contact, catalogue_tag=b"") for key, contact in state.contacts.items()}
     for store_id, account in state.accounts.items():
@@ -125,6 +130,8 @@ def merge_settings(
     """`store_ids` are the stores whose settings can change, by default all. `settings` may omit the others."""
     current, segment_limits = capture_settings(state, store_ids), state.past_segment_limits.copy()
     state.admin_token_hash, recovery.admin_token_epoch = select_admin_token(settings, current)
+    state.users = merge_users(state.users, settings.users)
+    state.audit_trail = merge_trails(state.audit_trail, settings.audit_trail)
     sole_tokens = {each.store_id: each.token_hash for each in current.accounts if each.previous_token_hash is None}
     if settings.includes_changes(current):
         fills_gap = settings.last_change.number == state.change_count and not current.includes_changes(settings)

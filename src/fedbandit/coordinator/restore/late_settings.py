@@ -242,6 +242,8 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             yield "store_urls", [_CHAIN_ID]
         case changes.SetDefaultBudget():
             yield "default_budget", [_CHAIN_ID]
+        case changes.AddUser() | changes.RemoveUser():
+            pass  # Each `UserRecord` has its own position.
         case changes.SetTime():
             pass  # Logged time is no setting.
         case _:

@@ -12,6 +12,8 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.coordinator.audit.differences import REDACTED, Difference, Origin, build_entry, encode_entry
+from fedbandit.coordinator.audit.trail import add_entry
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply_change, record_outcome, write_plan
@@ -23,9 +25,12 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Reco
 from fedbandit.coordinator.state.genesis import start_epoch
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.time_correction import plan_campaign_start
+from fedbandit.coordinator.users.access import ADMIN_TOKEN_NAME
 from fedbandit.protocol.errors import InputError
 
 MAX_EPOCH_STEP = 1_000
+RESTORER_NAME = "(replica host)"
+"""A restore needs no credential, but access to a replica's files."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,6 +59,7 @@ def restore_state(
 ) -> RestoreReport:
     """`admin_token_hash` replaces the admin token, unless it is None."""
     report, source_change_count = RestoreReport(), state.change_count
+    source_fields = {"epoch": state.version.epoch, "change_count": source_change_count, "time_ms": state.time_ms}
     revoked_ids = {account.store_id for account in state.accounts.values() if account.token_hash is None}
     epochs = [*(each.version.epoch for each in sources.settings), *(each.position.epoch for each in sources.records)]
     known_epoch = max(state.version.epoch, sources.known_epoch, *epochs)
@@ -80,12 +86,26 @@ def restore_state(
             report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
     if admin_token_hash is not None:
         state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
+    _record_restore(state, source_fields, unix_time_s, has_new_admin_token=admin_token_hash is not None)
     report.revoked_store_ids = [
         account.store_id
         for account in state.accounts.values()
         if account.token_hash is None and (account.missing_count or account.store_id not in revoked_ids)
     ]
     return report
+
+
+def _record_restore(
+    state: CoordinatorState, source_fields: dict[str, int], unix_time_s: float, *, has_new_admin_token: bool
+) -> None:
+    new_fields = {"epoch": state.version.epoch, "change_count": state.change_count}
+    differences = [Difference("log", "", source_fields, new_fields)]
+    if has_new_admin_token:
+        fields = {"admin_token_hash": REDACTED}
+        differences.append(Difference("setting", "admin_token_hash", fields, fields))
+    origin = Origin(changes.ChangePosition(state.version.epoch, 0), "", RESTORER_NAME, "cli")
+    entry = encode_entry(origin, to_milliseconds(unix_time_s), "restore", differences, len(differences))
+    state.audit_trail = add_entry(state.audit_trail, entry)
 
 
 def _select_applied_records(sources: RestoreSources, last_change: tuple[int, int]) -> list[ChangeRecord]:
@@ -138,13 +158,14 @@ def _repeat_change(
         recovery.contiguous_counts = {epoch: recovery.change_counts.get(epoch, 0)} | recovery.contiguous_counts
     is_replaced_token = isinstance(change, SetAdminToken) and epoch < recovery.admin_token_epoch
     state.logged_time = LoggedTime(time_ms)
+    origin = Origin(record.position, record.command_id or "", ADMIN_TOKEN_NAME, "cli")  # A user's CLI keeps no records.
     if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and changes.is_recall(change):
         record_writes(state, change, state.catalogue, record.position)  # A late copy can add the unknown offers.
     try:
         # A confirmation was true only of an earlier restore, and a correction of the time is repeated first.
         if not (is_replaced_token or isinstance(change, ConfirmNewStores | changes.SetTime)):
             previous_catalogue, known_change = state.catalogue, _omit_unknown_ids(state, change)
-            summary = apply_change(state, known_change, record.command_id is not None)
+            summary = apply_change(state, known_change, record.command_id is not None, origin)
             record_writes(state, known_change, previous_catalogue, record.position)
             report.recovered_change_count += 1
             if record.command_id is not None:
@@ -152,6 +173,8 @@ def _repeat_change(
                 record_outcome(state, record.command_id, summary, receipt)
     except InputError as error:
         report.skipped.append((record, str(error)))
+    # A change that was not repeated has its parameters in the trail. One that was has its entry already.
+    state.audit_trail = add_entry(state.audit_trail, build_entry(state, change, Plan(changes.ChangeSummary()), origin))
     state.logged_time, state.change_count = logged_time, number
     recovery.change_counts = recovery.change_counts | {epoch: number}
     if len(recovery.change_counts) == 1 and not report.missing_change_count:  # Otherwise an enrolment may be lost.

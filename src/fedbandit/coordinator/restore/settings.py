@@ -5,10 +5,12 @@ from typing import Self
 
 import msgspec
 
+from fedbandit.coordinator.audit.trail import AuditTrail
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.coordinator.state.gateways import Gateway
+from fedbandit.coordinator.users.records import UserRecord
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.view import ViewVersion
 
@@ -50,6 +52,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     time_correction_number: int = 0
     time_correction_ms: int = 0
     created_ms: int | None = None
+    users: dict[str, UserRecord] = {}
+    audit_trail: AuditTrail = ()
     gateways: dict[str, Gateway] = {}
     store_urls: tuple[str, ...] = ()
 

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 import msgspec
 from msgspec.structs import asdict, replace
 
+from fedbandit.coordinator.audit.trail import AuditTrail, merge_trails, select_new_entries
 from fedbandit.coordinator.restore.migrations import decode_first_format
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.results.records import Period
@@ -24,6 +25,8 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 2
 STORES_PER_FRAME = 2_000
 """Encoding a frame holds the GIL for about a millisecond."""
+
+AUDIT_ENTRIES_PER_FRAME = 1_000
 
 _HEADER_PREFIX = b"fedbandit settings "
 _LENGTH_BYTES = 4
@@ -39,6 +42,8 @@ class _Frame(msgspec.Struct, frozen=True, array_like=True):
     """With `fields`, those of `Settings.results`. One that an earlier update has is only its `start_ms`."""
     write_epochs: dict[str, dict[str, int]] = {}
     """With `fields`, the entries of `Settings.write_epochs` that have changed. No update deletes one."""
+    audit_entries: AuditTrail = ()
+    """Those that no earlier frame has."""
 
 
 def encode_settings(settings: Settings, cluster_id: str) -> bytes:
@@ -69,6 +74,9 @@ def _encode_frames(settings: Settings, previous: Settings | None, cluster_id: st
     for start in range(0, len(settings.accounts), STORES_PER_FRAME):
         accounts = settings.accounts[start : start + STORES_PER_FRAME]
         yield encode_frame(_Frame(cluster_id, accounts, dict(itertools.islice(contacts, STORES_PER_FRAME)), None))
+    entries = select_new_entries(settings.audit_trail, () if previous is None else previous.audit_trail)
+    for start in range(0, len(entries), AUDIT_ENTRIES_PER_FRAME):
+        yield encode_frame(_Frame(cluster_id, [], {}, None, audit_entries=entries[start:][:AUDIT_ENTRIES_PER_FRAME]))
     previous_fields = {} if previous is None else _list_small_fields(previous)
     fields = {
         name: msgspec.Raw(encode_message(value))
@@ -91,7 +99,8 @@ def _select_new_writes(settings: Settings, previous: Settings | None) -> dict[st
 
 
 def _list_small_fields(settings: Settings) -> dict[str, object]:
-    return asdict(replace(settings.omit_stores(), write_epochs={}, results=replace(settings.results, periods=())))
+    results = replace(settings.results, periods=())
+    return asdict(replace(settings.omit_stores(), write_epochs={}, results=results, audit_trail=()))
 
 
 def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
@@ -123,7 +132,9 @@ def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
             settings.write_epochs.setdefault(group, {}).update(epochs)
     known = {each.start_ms: each for frame in frames for each in frame.periods if isinstance(each, Period)}
     periods = tuple(each if isinstance(each, Period) else known[each] for each in frames[-1].periods)
-    settings = replace(settings, results=replace(settings.results, periods=periods))
+    entries = {entry.key: entry for frame in frames for entry in frame.audit_entries}
+    trail = merge_trails((), [entries[key] for key in sorted(entries)])
+    settings = replace(settings, results=replace(settings.results, periods=periods), audit_trail=trail)
     settings = replace(
         settings, accounts=list(accounts.values()), contacted_store_ids=list(contacts), contacts=contacts
     )

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from fedbandit.coordinator.audit.trail import select_new_entries
 from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings, merge_store
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.results.records import Results
@@ -31,6 +32,7 @@ def plan_report(
     """Yield after each short step, with None if it needs no command. Repeat it while `needs_report` is true."""
     if (settings.results.until_ms or 0) <= state.results.inherited_ms:  # `merge_results` would ignore them.
         settings = replace(settings, results=Results())
+    settings = replace(settings, audit_trail=select_new_entries(settings.audit_trail, state.audit_trail))
     report = ReportSettings(replica_name, replica_count, settings.omit_stores(), True, state.change_position)
     if state.recovery is None or settings.version.epoch > state.version.epoch:
         yield report  # It begins a higher epoch.

@@ -8,6 +8,7 @@ from typing import final
 
 import msgspec
 
+from fedbandit.coordinator.audit.trail import Interface
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.results.records import ResultsUpdate
@@ -163,7 +164,8 @@ class PublishReleasedEstimates(LoggedCommand, frozen=True, tag=4):
 class ApplyChange(LoggedCommand, frozen=True, tag=5):
     command_id: str
     """Chosen by the operator's client, so that a request that it repeats is applied once."""
-    admin_token_hash: bytes
+    token_hash: bytes
+    """Of the admin token, or of a user's."""
     change: Change
     keeps_period_start: bool = False
     """False before log format 4, which counted a new renewal period from the chain's creation."""
@@ -173,6 +175,18 @@ class ApplyChange(LoggedCommand, frozen=True, tag=5):
     """Whether an earlier attempt had a conflict."""
     checked_position: ChangePosition | None = None
     """The state in which the chain's size was checked. In any other, it has no outcome and is checked again."""
+    interface: Interface = "api"
+
+
+class StartSession(LoggedCommand, frozen=True, tag=50):
+    cookie_hash: bytes
+    token_hash: bytes
+    previous_cookie_hash: bytes
+    """The same browser's earlier session, which ends."""
+
+
+class EndSession(LoggedCommand, frozen=True, tag=51):
+    cookie_hash: bytes
 
 
 class ReportSettings(LoggedCommand, frozen=True, tag=13):
@@ -305,4 +319,6 @@ Command = (
     | ReportMirroredChange
     | ReportEstimatorFailure
     | ReportRollback
+    | StartSession
+    | EndSession
 )

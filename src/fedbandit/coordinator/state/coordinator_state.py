@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from fedbandit.coordinator.audit.trail import AuditTrail
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.results.released import EstimateHistory, OfferSummary
@@ -20,6 +21,7 @@ from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.offer_archive import OfferArchive
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
+from fedbandit.coordinator.users.records import Session, UserRecord
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.codec import encode_message
@@ -223,6 +225,11 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """The summaries or error messages of the most recent operator commands, by command ID."""
     change_receipts: dict[str, ChangeReceipt] = {}
     """Of those that took effect."""
+    audit_trail: AuditTrail = ()
+    users: dict[str, UserRecord] = {}
+    """By name. It is replaced, never mutated."""
+    sessions: dict[bytes, Session] = {}
+    """By the hash of the cookie, oldest first."""
     stripe_positions: dict[int, ChangePosition] = {}
     """The last change of each stripe of `change_conflicts`."""
     settings_revision: int = 0

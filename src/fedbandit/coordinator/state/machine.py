@@ -21,6 +21,7 @@ from fedbandit.coordinator.state.archiving import archive_retired_offers
 from fedbandit.coordinator.state.commands import (
     ApplyChange,
     Command,
+    EndSession,
     Merge,
     PublishEstimates,
     PublishReleasedEstimates,
@@ -31,12 +32,14 @@ from fedbandit.coordinator.state.commands import (
     ReportSettings,
     Resend,
     Reserve,
+    StartSession,
     Tick,
 )
 from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, Contact, CoordinatorState
 from fedbandit.coordinator.state.logged_time import to_milliseconds
 from fedbandit.coordinator.state.time_correction import record_elapsed_time
 from fedbandit.coordinator.state.uploads import apply_merge, apply_resend, apply_reserve
+from fedbandit.coordinator.users.sessions import apply_session_command
 from fedbandit.protocol.view import Section, ViewVersion
 from fedbandit.replication.state_machine import FORMAT_VERSION
 
@@ -78,6 +81,8 @@ class CoordinatorMachine:
                 state.history = state.history.add_point(command)
             elif isinstance(command, ApplyChange):
                 apply_operator_command(state, command)
+            elif isinstance(command, StartSession | EndSession):
+                apply_session_command(state, command)
             elif isinstance(command, ReportSettings):
                 apply_settings_report(state, command)
             elif isinstance(command, ReportLedgers):

@@ -4,6 +4,7 @@ async function refreshPage() {
   try {
     const url = location.origin + location.pathname + location.search;
     const response = await fetch(url, { signal: AbortSignal.timeout(20000) });
+    if (response.redirected) return location.assign(response.url); // The session has ended.
     const main = document.querySelector("main");
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
     notice.hidden = response.ok || main.querySelector("#error") !== null;

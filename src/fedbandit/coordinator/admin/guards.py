@@ -1,0 +1,170 @@
+"""Enforces a route's permission before its handler runs.
+
+Invariants:
+- The API takes only a token. A page takes a session too, and a form only a session with its CSRF token.
+- A credential is checked after a quorum read, so a removal applies at once. Without a quorum, a page is still shown
+  from the replica's last state, and no form changes anything.
+"""
+
+import asyncio
+import contextlib
+import hmac
+from collections.abc import Awaitable, Callable
+from urllib.parse import urlencode
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.console import paths, sign_in
+from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie, hash_cookie
+from fedbandit.coordinator.console.forms import CSRF_FIELD, Form, parse_form
+from fedbandit.coordinator.console.rendering import build_redirect, describe_visit, render_page
+from fedbandit.coordinator.reporting.dispatch import RouteHandler
+from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.users.access import Permission, check_permission, find_principal
+from fedbandit.coordinator.users.sessions import find_session_principal
+from fedbandit.protocol.errors import InputError, ProtocolError
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.replication.log import LogUnavailableError
+from fedbandit.server.http import BASIC_CHALLENGE, CONTINUE_STATUS, HttpRequest, Response
+from fedbandit.server.routes import Route
+
+PAGE_QUORUM_TIMEOUT_S = 3.0
+MAX_PUBLIC_FORM_BYTES = 8_192
+
+FormHandler = Callable[[Coordinator, HttpRequest, Form], Awaitable[Response]]
+
+_NO_QUORUM = Refusal(RefusalCode.UNAVAILABLE, "nothing was changed, because this replica has no quorum")
+_UNKNOWN_OUTCOME = Refusal(
+    RefusalCode.UNAVAILABLE,
+    "no quorum answered in time, so the change may or may not have been applied; submitted again, it applies once",
+)
+_FORGED_FORM = Refusal(
+    RefusalCode.FORBIDDEN,
+    "nothing was changed, because the form is from another site or from before the last sign-in; open its page again",
+)
+
+
+def guard_api(handler: RouteHandler, permission: Permission, *, needs_quorum: bool = True) -> Route[Coordinator]:
+    async def handle_request(coordinator: Coordinator, request: HttpRequest) -> Response:
+        if permission is not Permission.PUBLIC:
+            _check_state(coordinator)
+            check_permission(find_principal(coordinator.state, request.token_hash), permission)
+            if request.body is None:
+                return Response(CONTINUE_STATUS)
+        return await handler(coordinator, request)
+
+    return Route(handle_request, is_public=True, needs_quorum=needs_quorum)
+
+
+def guard_page(handler: RouteHandler, permission: Permission) -> Route[Coordinator]:
+    """Every answer, errors included, is a page or a redirect."""
+
+    async def handle_request(coordinator: Coordinator, request: HttpRequest) -> Response:
+        try:
+            _check_state(coordinator)
+            if permission is Permission.PUBLIC:
+                return await handler(coordinator, request)
+            await _confirm_state(coordinator, PAGE_QUORUM_TIMEOUT_S)
+            request, has_session = _resolve_session(coordinator, request)
+            check_permission(find_principal(coordinator.state, request.token_hash), permission)
+            if permission is Permission.EDIT and not has_session:
+                return _redirect_to_sign_in(request)
+            return await handler(coordinator, request)
+        except (RefusedError, InputError, ProtocolError) as error:
+            refusal = _get_refusal(error)
+        if refusal.code is not RefusalCode.UNAUTHENTICATED:
+            return _render_refusal(coordinator, request, refusal)
+        if get_cookie(request) or not (request.token_hash or permission is Permission.DASHBOARD):
+            return _redirect_to_sign_in(request)
+        # Scripts and wall displays send the viewer token only after this challenge.
+        return render_page("error.html", BASIC_CHALLENGE, status=401, refusal=refusal, fields=None)
+
+    return Route(handle_request, is_public=True, needs_quorum=False)
+
+
+def guard_form(handler: FormHandler, permission: Permission) -> Route[Coordinator]:
+    async def handle_request(coordinator: Coordinator, request: HttpRequest) -> Response:
+        form, is_public = Form(), permission is Permission.PUBLIC
+        try:
+            _check_state(coordinator)
+            has_quorum = await _confirm_state(coordinator, PAGE_QUORUM_TIMEOUT_S if is_public else None)
+            request, has_session = _resolve_session(coordinator, replace(request, token_hash=b""))
+            if is_public and (request.body is None or len(request.body) > MAX_PUBLIC_FORM_BYTES):
+                raise RefusedError(Refusal(RefusalCode.TOO_LARGE, f"the limit is {MAX_PUBLIC_FORM_BYTES} bytes"))
+            if not is_public:
+                check_permission(
+                    find_principal(coordinator.state, request.token_hash if has_session else b""), permission
+                )
+            if request.body is None:
+                return Response(CONTINUE_STATUS)
+            form = await _read_form(request)
+            if not (has_quorum or is_public):
+                raise RefusedError(_NO_QUORUM)
+            return await handler(coordinator, request, form)
+        except LogUnavailableError:
+            refusal = _UNKNOWN_OUTCOME
+        except (RefusedError, InputError, ProtocolError) as error:
+            refusal = _get_refusal(error)
+        if refusal.code is RefusalCode.UNAUTHENTICATED:
+            message = "nothing was changed, because you are not signed in any more"
+            return sign_in.render_form(request, target="", status=401, message=message)
+        is_repeatable = refusal.code.is_retryable and form.fields and not (form.files or is_public)
+        return _render_refusal(coordinator, request, refusal, form.fields if is_repeatable else None)
+
+    return Route(handle_request, is_public=True, needs_quorum=False)
+
+
+def _check_state(coordinator: Coordinator) -> None:
+    if not coordinator.group_commit.has_state:
+        name, detail = coordinator.config.name, coordinator.group_commit.log.get_status().detail
+        raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, f"{name} has not loaded the chain's state: {detail}"))
+
+
+async def _confirm_state(coordinator: Coordinator, timeout_s: float | None) -> bool:
+    """Return whether a quorum has answered."""
+    if coordinator.group_commit.is_available:
+        with contextlib.suppress(LogUnavailableError, TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await coordinator.group_commit.confirm_state()
+            return True
+    return False
+
+
+def _resolve_session(coordinator: Coordinator, request: HttpRequest) -> tuple[HttpRequest, bool]:
+    """Return the request with its session's credential, if it has one, and whether that session is replicated."""
+    cookie_hash = hash_cookie(request)
+    if (principal := find_session_principal(coordinator.state, cookie_hash)) is not None:
+        return replace(request, token_hash=principal.token_hash), True
+    token_hash = coordinator.sign_ins.find_local_token_hash(cookie_hash)
+    return replace(request, token_hash=token_hash or request.token_hash), False
+
+
+async def _read_form(request: HttpRequest) -> Form:
+    cookie = get_cookie(request)
+    if not cookie or request.headers.get("sec-fetch-site", "same-origin") not in ("same-origin", "none"):
+        raise RefusedError(_FORGED_FORM)
+    form = await asyncio.to_thread(parse_form, request)
+    if not hmac.compare_digest(form.fields.get(CSRF_FIELD, "").encode(), compute_csrf_token(cookie).encode()):
+        raise RefusedError(_FORGED_FORM)
+    return form
+
+
+def _get_refusal(error: Exception) -> Refusal:
+    return error.refusal if isinstance(error, RefusedError) else Refusal(RefusalCode.MALFORMED, str(error))
+
+
+def _get_target(request: HttpRequest) -> str:
+    return f"{request.path}?{request.query}".removesuffix("?")
+
+
+def _redirect_to_sign_in(request: HttpRequest) -> Response:
+    return build_redirect(f"{paths.SIGN_IN}?{urlencode({'next': _get_target(request)})}")
+
+
+def _render_refusal(
+    coordinator: Coordinator, request: HttpRequest, refusal: Refusal, fields: dict[str, str] | None = None
+) -> Response:
+    """With `fields`, the page can submit them again."""
+    values = describe_visit(coordinator, request) if coordinator.group_commit.has_state else {}
+    values |= {"refusal": refusal, "fields": fields, "path": request.path, "is_refreshed": request.method == "GET"}
+    return render_page("error.html", status=refusal.code.http_status, **values)

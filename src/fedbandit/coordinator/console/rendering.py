@@ -1,0 +1,77 @@
+"""Renders a page for the credential of a request. Templates escape every value."""
+
+import base64
+import hashlib
+from typing import Any, NamedTuple
+
+import jinja2
+from msgspec.structs import replace
+
+from fedbandit.coordinator.admin import formatting, schema
+from fedbandit.coordinator.audit import reports as audit
+from fedbandit.coordinator.console import paths
+from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie, hash_cookie
+from fedbandit.coordinator.reporting.messages import ReportContext
+from fedbandit.coordinator.users.access import Permission, Principal, find_principal
+from fedbandit.coordinator.users.sessions import find_session_principal
+from fedbandit.server.http import HttpRequest, Response, build_operator_response
+
+HTML_TYPE = "text/html; charset=utf-8"
+
+_LOADER = jinja2.PackageLoader("fedbandit.coordinator.admin")
+_ENVIRONMENT = jinja2.Environment(
+    loader=_LOADER, autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
+)
+_SCRIPT = _LOADER.get_source(_ENVIRONMENT, "refresh.js")[0]
+_CONTENT_SECURITY_POLICY = (
+    f"default-src 'none'; script-src 'sha256-{base64.b64encode(hashlib.sha256(_SCRIPT.encode()).digest()).decode()}'; "
+    "connect-src 'self'; form-action 'self'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"
+)
+
+
+class Visitor(NamedTuple):
+    """What a page shows depends on it. What a request may do depends only on `admin.guards`."""
+
+    principal: Principal | None = None
+    has_session: bool = False
+    csrf_token: str = ""
+    """Empty without a cookie."""
+
+    @property
+    def may_read(self) -> bool:
+        return self.principal is not None and self.principal.has_permission(Permission.READ)
+
+    @property
+    def may_edit(self) -> bool:
+        return self.has_session and self.principal is not None and self.principal.has_permission(Permission.EDIT)
+
+
+_ENVIRONMENT.globals.update(
+    audit=audit,
+    dates=schema.DashboardQuery(),
+    formatting=formatting,
+    is_refreshed=True,
+    paths=paths,
+    replica=None,
+    schema=schema,
+    script=_SCRIPT,
+    visitor=Visitor(),
+)
+
+
+def describe_visit(context: ReportContext, request: HttpRequest) -> dict[str, Any]:
+    """Return the values that every page needs. The state must be loaded."""
+    state, cookie = context.state, get_cookie(request)
+    has_session = find_session_principal(state, hash_cookie(request)) is not None
+    visitor = Visitor(find_principal(state, request.token_hash), has_session, cookie and compute_csrf_token(cookie))
+    return {"visitor": visitor, "replica": context.build_status(), "is_refreshed": request.method == "GET"}
+
+
+def render_page(template_name: str, *headers: tuple[str, str], status: int = 200, **values: Any) -> Response:
+    page = _ENVIRONMENT.get_template(template_name).render(values).encode()
+    policy = ("content-security-policy", _CONTENT_SECURITY_POLICY)
+    return replace(build_operator_response(page, HTML_TYPE, policy, *headers), status=status)
+
+
+def build_redirect(location: str, *headers: tuple[str, str]) -> Response:
+    return Response(303, b"", [("location", location), ("cache-control", "no-store"), *headers])

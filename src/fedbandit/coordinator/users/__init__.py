@@ -1,0 +1,1 @@
+"""Named users: their roles, credentials and sessions."""
