@@ -121,6 +121,7 @@ class StoreClient:
             journal=EventJournal(state_directory, lambda: self._database.is_directory_locked()),
             is_threaded=start_thread,
             has_file_workers=has_workers,
+            is_journal_inline=not self.has_file_workers,
             terminals=terminals,
         )
         self._database: Database = self.database_class(state_directory)

@@ -1,7 +1,9 @@
 """Snapshots of a store's state, their commits, and the errors of those.
 
-Invariant: each commit holds a snapshot of the whole state, so a shared decision leaves the unsealed set in the
-transaction that seals it.
+Invariants:
+- Each commit holds a snapshot of the whole state, so a shared decision leaves the unsealed set in the transaction that
+  seals it.
+- A snapshot is deferred only while the event journal is being written, and whether it is depends on no outcome.
 """
 
 import math
@@ -9,12 +11,17 @@ import secrets
 import time
 
 from fedbandit.client.background.components import Components
+from fedbandit.client.decisions.open_decisions import BLOCK_ENTRY_COUNT
 from fedbandit.client.results import SaveProgress
 from fedbandit.client.storage.file_task import FileTask
 from fedbandit.client.storage.state_writer import OnWait, StateWriter
 from fedbandit.protocol.errors import StorageError
 
 CHECKPOINT_INTERVAL_REAL_S = 30.0
+SNAPSHOT_INTERVAL_REAL_S = 10.0
+"""While the journal works. A commit takes more CPU time and writes more bytes than all else in a slot."""
+CHECKPOINT_LEAD_REAL_S = 1.0
+"""A checkpoint syncs only earlier commits, so the slot before it has one."""
 MAX_SAVE_DELAY_REAL_S = 10.0
 """After so long without a saved snapshot, the status reports it, whatever the cause."""
 DECISION_LOG_CLOSE_TIMEOUT_S = 5.0
@@ -34,6 +41,12 @@ class Committer:
         self._started_count = self._written_count = self._synced_count = 0
         self._saved_real_s = time.monotonic()
         self._next_checkpoint_s = -math.inf
+        self._next_snapshot_s = -math.inf
+        self._snapshot_checkout_count = self._journaled_count = 0
+        self._deferred_snapshot = (0, 0)
+        """The last one's `started_count`, and the journal's position that replaces it."""
+        self._journal_write_counts = (0, 0)
+        """At the last two slots. The last alone can be too recent for a write to have followed it."""
         self._saved_grant_state: tuple[int, int] | None = None
         is_threaded = store.dependencies.has_file_workers
         self._log_task = FileTask("fedbandit-decision-log", self._write_decision_log, is_threaded=is_threaded)
@@ -44,13 +57,35 @@ class Committer:
         return self.is_durable_commit_due or self._write_error is not None
 
     def get_save_progress(self) -> SaveProgress:
-        return SaveProgress(self._instance_id, self._started_count, self._written_count, self._synced_count)
+        written_count = max(self._written_count, self._get_journaled_count())
+        return SaveProgress(self._instance_id, self._started_count, written_count, self._synced_count)
 
     def describe_error(self) -> str | None:
         return self.storage_error or self._checkpoint_error or self._describe_save_delay()
 
+    def defer_snapshot(self, now_s: float) -> bool:
+        """Call it once in each slot. Return False if the slot needs a commit."""
+        store, journal = self._store, self._store.dependencies.journal
+        earlier_count, last_count = self._journal_write_counts
+        self._journal_write_counts = (last_count, journal.write_count)
+        if (
+            now_s >= self._next_snapshot_s
+            or journal.write_count == earlier_count
+            or journal.error is not None
+            or self.is_commit_outstanding
+            or store.unsaved.tables
+            or store.decider.traffic.checkout_count - self._snapshot_checkout_count >= BLOCK_ENTRY_COUNT
+        ):
+            return False
+        store.decider.advance_time(now_s)
+        self._journaled_count, self._saved_real_s = self._get_journaled_count(), time.monotonic()
+        self._started_count += 1
+        self._deferred_snapshot = (self._started_count, journal.get_end_position())
+        return True
+
     def take_snapshot(self, now_s: float) -> None:
         self._started_count += 1
+        self._next_snapshot_s, self._snapshot_checkout_count = -math.inf, self._store.decider.traffic.checkout_count
         self.snapshot_s = max(self.snapshot_s, now_s)  # `now_s` can be from before a wait for the disk.
         self._store.decider.save_state(self.snapshot_s, self._store.unsaved)
         if (log := self._store.dependencies.decision_log) is not None:
@@ -62,9 +97,13 @@ class Committer:
         """Take a snapshot and commit it. Return False if that fails, or if nothing has changed."""
         store, journal = self._store, self._store.dependencies.journal
         self.take_snapshot(now_s)
-        is_checkpoint_due = now_s >= self._next_checkpoint_s
+        is_checkpoint_due, scale = now_s >= self._next_checkpoint_s, store.timeline.clock.scale
         if is_checkpoint_due:
-            self._next_checkpoint_s = now_s + CHECKPOINT_INTERVAL_REAL_S * store.timeline.clock.scale
+            self._next_checkpoint_s = now_s + CHECKPOINT_INTERVAL_REAL_S * scale
+        if store.dependencies.decision_log is None:  # A replay repeats the events of a log that it cannot read back.
+            self._next_snapshot_s = min(
+                now_s + SNAPSHOT_INTERVAL_REAL_S * scale, self._next_checkpoint_s - CHECKPOINT_LEAD_REAL_S * scale
+            )
         # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
         # Before a request it forces a commit, whose running time would otherwise show that late outcome.
         if self.is_durable_commit_due or is_request_near or is_checkpoint_due:
@@ -123,6 +162,10 @@ class Committer:
             raise StorageError(f"the changes since the start are lost: {self.storage_error}")
         if self._write_error is not None:
             raise StorageError(f"the changes since the last successful write are lost: {self._write_error}")
+
+    def _get_journaled_count(self) -> int:
+        count, position = self._deferred_snapshot
+        return count if self._store.dependencies.journal.written_position >= position else self._journaled_count
 
     def _checkpoint_log(self, database: StateWriter, on_wait: OnWait) -> None:
         try:

@@ -55,6 +55,8 @@ class Dependencies:
     """If False, the caller runs the steps at its own pace."""
     has_file_workers: bool
     """If False, the steps access files directly."""
+    is_journal_inline: bool
+    """If True, each slot writes the journal, which has no thread."""
     terminals: TerminalRegistry | None
     """Only an agent has it."""
 

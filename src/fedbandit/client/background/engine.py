@@ -2,8 +2,8 @@
 
 Invariants:
 - While the commit of a seal or of a reply is outstanding, only views are requested, and they only withhold offers.
-- Snapshots are taken on a fixed grid, after replies, and before a padding that delays the grid, so the set of shared
-  decisions that survives a crash depends on no outcome.
+- Snapshots are taken in slots of a fixed grid, after replies, and before a padding that delays the grid, so the set of
+  shared decisions that survives a crash depends on no outcome.
 - Before a network operation, whether a step refreshes or saves the learner, checkpoints or commits is
   public, and none of that work branches on an outcome or on the noise. Only the rows of newly reported
   outcomes differ. To hide those microseconds, a step uses only the time at which it started or got its reply, and no
@@ -44,7 +44,8 @@ class Engine:
         """When it is readable, the next step is due."""
         self.padding_end_s = -math.inf
         self._padding_real_s = 0.0
-        self._is_snapshot_deferred = False
+        self._is_slot_delayed = False
+        self._is_journal_inline = store.dependencies.is_journal_inline and store.database is not None
         self._next_persist_s = store.start_s
         self._acknowledged_sequence = store.uploader.acknowledged_sequence
         """As of the view that decisions use."""
@@ -56,8 +57,8 @@ class Engine:
         if now_s < self.padding_end_s:
             return self.padding_end_s - now_s
         self._padding_real_s = compute_padding_real_s(self.store)
-        if self._is_snapshot_deferred:
-            return self._take_deferred_snapshot(now_s)
+        if self._is_slot_delayed:
+            return self._run_delayed_slot(now_s)
         if self._is_disconnection_due(now_s):
             self._exchanger.close_connection()
         held_result = None
@@ -74,7 +75,7 @@ class Engine:
         finally:  # An error that repeats in the work above must not stop outcomes from being saved.
             end_s = self._finish_step(now_s)
             if held_result:
-                self._is_snapshot_deferred = self.padding_end_s > self._next_persist_s
+                self._is_slot_delayed = self.padding_end_s > self._next_persist_s
                 self.padding_end_s = max(self.padding_end_s, self._next_persist_s)
         self.reply_descriptor = self._exchanger.get_reply_descriptor()
         next_step_s = min(self._get_next_request_s(), self._next_persist_s)
@@ -106,9 +107,9 @@ class Engine:
         # The sequence is read before the view, which `_commit_state` publishes first.
         return build_status(self.store, self._acknowledged_sequence, self._committer.describe_error())
 
-    def _take_deferred_snapshot(self, now_s: float) -> float:
+    def _run_delayed_slot(self, now_s: float) -> float:
         """Return the campaign seconds until the next step."""
-        self._is_snapshot_deferred = False
+        self._is_slot_delayed = False
         end_s = self._finish_step(now_s)
         self.padding_end_s = self._find_snapshot_after_s(self.padding_end_s)
         return self.padding_end_s - end_s
@@ -133,10 +134,13 @@ class Engine:
             try:
                 self._start_slot(now_s)
             finally:
-                self._commit_state(now_s, is_durable=False)
+                if not self._committer.defer_snapshot(now_s):
+                    self._commit_state(now_s, is_durable=False)
 
     def _start_slot(self, now_s: float) -> None:
         self._next_persist_s = self._find_snapshot_after_s(now_s)
+        if self._is_journal_inline:
+            self.store.dependencies.journal.write_events()
         self._timeline.follow_wall_clock()
         self.store.recall_offers()
         self.store.renew_budget()

@@ -43,6 +43,8 @@ from fedbandit.protocol.view import ViewVersion
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
+LEARNER_SAVE_REAL_S_PER_OFFER, MAX_LEARNER_SAVE_REAL_S = 1.0, 900.0
+"""A larger learner is saved less often, which bounds the bytes written. A restart replays the decisions since then."""
 # Looking up an enum's member takes 2% of a decision.
 _RECORDED, _UNKNOWN = OutcomeResult.RECORDED, OutcomeResult.UNKNOWN
 
@@ -325,11 +327,17 @@ class Decider:
             self._shared.take_decisions()
             self._planner.cancel_plan()
 
+    def advance_time(self, now_s: float) -> None:
+        """Do what `save_state` does apart from the snapshot."""
+        with self._lock:
+            self._advance_learner(self._timeline.get_campaign_s())
+            self.traffic.update_rate(now_s)
+
     def save_state(self, now_s: float, unsaved: Records) -> None:
         """Add a consistent snapshot of what has changed to `unsaved`."""
         with self._lock:
             scale = self._timeline.clock.scale
-            self._advance_learner(self._timeline.get_campaign_s())
+            self.advance_time(now_s)
             self._open.window_history.record_window(max(self._all_windows_s.values(), default=0.0), now_s, unsaved)
             if now_s >= self._next_learner_save_s:
                 self._open.evict_blocks(now_s, unsaved, self._timeline.excess_s)
@@ -337,7 +345,8 @@ class Decider:
                 self._open.mark_learner_saved(unsaved)
                 self._open.totals.merge_recent(unsaved)
                 self._timeline.save_state(unsaved)
-                self._next_learner_save_s = now_s + LEARNER_SAVE_INTERVAL_REAL_S * scale
+                interval_s = min(self.learner_offer_count * LEARNER_SAVE_REAL_S_PER_OFFER, MAX_LEARNER_SAVE_REAL_S)
+                self._next_learner_save_s = now_s + max(interval_s, LEARNER_SAVE_INTERVAL_REAL_S) * scale
             self._offer_codes.save_state(unsaved)
             self._kept.save_state(unsaved)
             self._last_checkouts.save_state(unsaved)
@@ -345,7 +354,6 @@ class Decider:
             self._open.totals.save_state(unsaved)
             self._shared.save_state(unsaved)
             self._journal.save_position(unsaved)
-            self.traffic.update_rate(now_s)
             if self.traffic.checkout_count != self._saved_checkout_count:
                 unsaved.put_section(Section.TRAFFIC, self.traffic)
                 self._saved_checkout_count = self.traffic.checkout_count

@@ -100,6 +100,8 @@ class EventJournal:
         self._files: list[_File] = []
         """The one that is being written comes first."""
         self.error: str | None = None
+        self.write_count = self.written_position = 0
+        """The writes that have succeeded, and the position that the last one reached."""
         self._is_closed = threading.Event()
         self._thread = threading.Thread(target=self._run_thread, name="fedbandit-journal", daemon=True)
 
@@ -119,11 +121,13 @@ class EventJournal:
     def start_thread(self) -> None:
         self._thread.start()
 
+    def get_end_position(self) -> int:
+        with self._lock:
+            return self._position + len(self.events)
+
     def save_position(self, unsaved: Records) -> None:
         """Call it with each snapshot, while no event can be appended."""
-        with self._lock:
-            position = self._position + len(self.events)
-        if position != self.snapshot_position:
+        if (position := self.get_end_position()) != self.snapshot_position:
             unsaved.put_section(Section.JOURNAL_POSITION, position)
         self.snapshot_position = position
         self._discard_events(position - MAX_BUFFERED_EVENT_COUNT)
@@ -147,6 +151,7 @@ class EventJournal:
             self.error = f"cannot write {self._paths[0]}: {error}"
             return
         self.error, self._files[0].end_position = None, position + len(events)
+        self.write_count, self.written_position = self.write_count + 1, position + len(events)
         self._discard_events(position + len(events))
 
     def close(self) -> None:
@@ -154,6 +159,8 @@ class EventJournal:
         self._is_closed.set()
         if self._thread.is_alive():
             self._thread.join(CLOSE_TIMEOUT_S)
+        elif self._thread.ident is None and self._files:
+            self._close_files()
 
     def _append_batch(self, content: memoryview) -> None:
         if self._files[1].end_position <= self._committed_position:
@@ -195,6 +202,9 @@ class EventJournal:
         while not self._is_closed.wait(find_next_slot_s(origin_s, WRITE_INTERVAL_REAL_S, now_s) - now_s):
             self.write_events()
             now_s = time.monotonic()
+        self._close_files()
+
+    def _close_files(self) -> None:
         if self.events:
             self.write_events()
         for file in self._files:
@@ -202,6 +212,7 @@ class EventJournal:
                 if self._committed_position == self.snapshot_position == self._position:
                     os.ftruncate(file.descriptor, 0)
             os.close(file.descriptor)
+        self._files = []
 
 
 def _load_batches(path: Path) -> list[_Batch]:
