@@ -20,7 +20,7 @@ CATALOGUE_FORMAT = 2
 _FORMAT_1_CATALOGUE_FIELDS = frozenset(
     ("offers", "campaign_start_s", "campaign_end_s", "limits_offers", "is_holdout", "fixed_offer_ids")
 )
-_FORMAT_1_OFFER_FIELDS = frozenset(
+FORMAT_1_OFFER_FIELDS = frozenset(
     ("offer_id", "number", "name", "value", "start_s", "end_s", "outcome_window_s", "is_paused")
 ) | {"max_view_age_s", "segments", "prior_rate"}
 
@@ -29,7 +29,7 @@ def convert_catalogue(encoded: bytes, catalogue_format: int) -> bytes:
     """Return the encoded catalogue as a store that states `catalogue_format` receives it."""
     if catalogue_format > WHOLE_CATALOGUE_FORMAT:
         return encoded
-    return encode_message(_select_fields(encoded, _FORMAT_1_CATALOGUE_FIELDS, _FORMAT_1_OFFER_FIELDS))
+    return encode_message(_select_fields(encoded, _FORMAT_1_CATALOGUE_FIELDS, FORMAT_1_OFFER_FIELDS))
 
 
 def decode_catalogue(encoded: bytes) -> Catalogue:

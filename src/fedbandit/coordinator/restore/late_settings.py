@@ -16,6 +16,7 @@ from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.catalogue_formats import FORMAT_1_OFFER_FIELDS
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 
 K = TypeVar("K")
@@ -33,6 +34,9 @@ _GET_STORE_VALUES = {group: operator.attrgetter(*names) for group, names in _STO
 _STORE_GROUPS = {*_STORE_FIELDS, "token", "rotation", "confirmation"}
 """The groups whose keys are store IDs."""
 
+_FORMAT_5_GROUPS = set(Offer.__struct_fields__) - FORMAT_1_OFFER_FIELDS
+"""Earlier logs replay without them."""
+
 _Copies = tuple[Settings, Settings]
 
 
@@ -44,6 +48,8 @@ def record_writes(
         return
     write_epochs = state.recovery.write_epochs
     for group, ids in _list_writes(change, previous_catalogue):
+        if state.log_format_version < 5 and group in _FORMAT_5_GROUPS:
+            continue
         write_epochs.setdefault(group, {}).update(dict.fromkeys(ids, position.epoch))
         if position.epoch in state.recovery.contiguous_counts:
             write_epochs.setdefault(f"{group}/{position.epoch}", {}).update(dict.fromkeys(ids, position.number))
