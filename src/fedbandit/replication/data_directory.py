@@ -1,6 +1,6 @@
 """A replica's data directory.
 
-Invariant: only `initialize_data_directory` creates a genesis, so no loss of data silently starts a new log.
+Invariant: only `initialize_data_directory` and `growth` create a genesis, so no loss of data silently starts a new log.
 """
 
 import fcntl
@@ -116,6 +116,9 @@ class DataDirectory:
 
     def write_genesis(self, state: bytes, marker: BootstrapMarker) -> None:
         write_atomically(self._genesis_path, add_checksum(state))
+        self.write_marker(marker)
+
+    def write_marker(self, marker: BootstrapMarker) -> None:
         write_atomically(self._marker_path, add_checksum(msgspec.json.encode(marker)))
 
     def remove_genesis(self) -> None:

@@ -1,10 +1,12 @@
 """Create, open and recover a replica's log."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 from fedbandit.protocol.errors import StorageError
+from fedbandit.replication import growth
 from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
 from fedbandit.replication.etcd.offline import read_stopped_member
@@ -46,7 +48,8 @@ async def open_log(
     """Lock the data directory and yield its log. A replicated log is unavailable until its member has joined.
 
     `load_members` is polled for changes to `configuration.members`, so that a replica can move to a new host, or the
-    cluster can grow, without a restart of the others. It may raise FedbanditError or OSError.
+    cluster can grow, without a restart of the others. It may raise FedbanditError or OSError. Once a single
+    replica can grow, the context ends with an exception group that has `growth.RestartRequiredError`.
     """
     directory = DataDirectory(Path(configuration.data_directory))
     with directory.lock():
@@ -55,9 +58,15 @@ async def open_log(
                 directory.write_identity(identity)
         if configuration.is_embedded:
             _require_identity(directory, configuration)
-            async with open_sqlite_log(directory.sqlite_directory) as embedded_log:
+            async with open_sqlite_log(directory.sqlite_directory) as embedded_log, AsyncExitStack() as stack:
+                if load_members:
+                    tasks = await stack.enter_async_context(asyncio.TaskGroup())
+                    stack.callback(tasks.create_task(growth.watch_members(configuration, load_members)).cancel)
                 yield embedded_log
         else:
+            if directory.sqlite_directory.exists():
+                await growth.wait_for_founders(configuration, lambda: configuration.members)
+                await growth.convert_log(configuration, directory)
             async with open_supervised_log(configuration, directory, load_members) as replicated_log:
                 yield replicated_log
 

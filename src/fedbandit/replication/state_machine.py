@@ -65,6 +65,12 @@ class Proposer(msgspec.Struct, frozen=True, array_like=True):
 class _Header(msgspec.Struct, frozen=True, array_like=True):
     format_version: int
     proposers: dict[str, Proposer] = {}
+    position_offset: int = 0
+    """The sum of the last positions of the logs that this one continues. The machine's positions include it."""
+    last_entries: tuple[tuple[int, bytes], ...] | None = None
+    """Only in a genesis that continues another log: the positions and records after that log's snapshot."""
+    last_position: int = 0
+    """Of that log."""
 
 
 class _Versioned(msgspec.Struct, frozen=True, array_like=True):
@@ -91,6 +97,7 @@ class ReplicatedState(Generic[MachineT]):
         self.position = -1
         """The last position applied, or -1 before the first snapshot."""
         self._proposers: dict[str, Proposer] = {}
+        self._position_offset = 0
 
     def apply_entry(self, entry: Entry) -> list[tuple[Record, bool]]:
         """Return each record of the entry, and whether it took effect."""
@@ -103,14 +110,17 @@ class ReplicatedState(Generic[MachineT]):
 
     def capture_state(self) -> Iterator[bytes]:
         """Return an iterator over chunks whose concatenation is the state of a snapshot at `position`."""
-        header = encode_message(_Header(FORMAT_VERSION, self._proposers))
+        header = encode_message(_Header(FORMAT_VERSION, self._proposers, self._position_offset))
         return _frame_parts(header, self.machine.capture_state())
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
-        header, *parts = _split_parts(snapshot.state, "snapshot")
-        check_format_version(header, READABLE_VERSIONS, "the snapshot")
+        header, parts = _split_snapshot(snapshot)
         self.machine.restore_state(parts)
-        self._proposers = decode_message(header, _Header).proposers
+        self._proposers, self._position_offset = header.proposers, header.position_offset
+        if header.last_entries is not None:
+            for position, record in header.last_entries:
+                self.apply_entry(Entry(position, record))
+            self._proposers, self._position_offset = {}, self._position_offset + header.last_position
         self.position = snapshot.position
 
     def _apply_record(self, record: Record) -> bool:
@@ -120,7 +130,7 @@ class ReplicatedState(Generic[MachineT]):
             return False
         fragments += (record.payload,)
         if len(fragments) == record.fragment_count:
-            self.machine.apply_batch(self.position, b"".join(fragments), record.format_version)
+            self.machine.apply_batch(self._position_offset + self.position, b"".join(fragments), record.format_version)
             fragments = ()
         self._proposers[record.replica_name] = Proposer(self.position, record.nonce, fragments)
         return True
@@ -129,6 +139,22 @@ class ReplicatedState(Generic[MachineT]):
 def encode_genesis(machine: StateMachine) -> bytes:
     """Return the state of a snapshot at position 0, from which a new log starts."""
     return b"".join(ReplicatedState(machine).capture_state())
+
+
+def encode_continuation(items: Sequence[Snapshot | Entry]) -> bytes:
+    """Return the genesis of a log that continues `items`, which are a snapshot and every later entry."""
+    snapshot, *entries = items
+    assert isinstance(snapshot, Snapshot)
+    header, parts = _split_snapshot(snapshot)
+    last_entries = tuple((each.position, each.record) for each in entries if isinstance(each, Entry))
+    header = _Header(FORMAT_VERSION, header.proposers, header.position_offset, last_entries, items[-1].position)
+    return b"".join(_frame_parts(encode_message(header), map(bytes, parts)))
+
+
+def _split_snapshot(snapshot: Snapshot) -> tuple[_Header, list[memoryview]]:
+    header, *parts = _split_parts(snapshot.state, "snapshot")
+    check_format_version(header, READABLE_VERSIONS, "the snapshot")
+    return decode_message(header, _Header), parts
 
 
 def _frame_parts(header: bytes, parts: Iterable[bytes]) -> Iterator[bytes]:

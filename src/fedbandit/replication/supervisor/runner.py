@@ -34,11 +34,6 @@ async def open_supervised_log(
     directory: DataDirectory,
     load_members: Callable[[], tuple[Member, ...]] | None,
 ) -> AsyncIterator[ReplicatedLog]:
-    if directory.sqlite_directory.exists():
-        raise ConfigurationError(
-            f"data_directory {directory.path} holds a single replica's log, but members lists several; "
-            "force a start in a new epoch to convert it"
-        )
     transport = ControlTransport(configuration)
     local = LocalMember(configuration, directory)
     peers = Peers(local, transport)

@@ -1,0 +1,98 @@
+"""Grows a single replica into three: its embedded log becomes the genesis of their replicated log.
+
+Invariant: the embedded log and the replicated one never both accept records. A process that starts with several
+members never serves from the embedded log, and one atomic step replaces that log by a genesis with all of its entries.
+The start rules then treat the three like a new cluster, and so an old copy of the embedded log like any old disk.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import closing
+
+import msgspec
+
+from fedbandit.protocol.errors import FedbanditError
+from fedbandit.replication.configuration import Member, ReplicationConfiguration, find_etcd
+from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
+from fedbandit.replication.etcd.versions import read_etcd_version
+from fedbandit.replication.log import LogUnavailableError, read_until
+from fedbandit.replication.sqlite_log import open_sqlite_log
+from fedbandit.replication.state_machine import encode_continuation
+from fedbandit.replication.supervisor.control import ControlTransport
+from fedbandit.replication.supervisor.messages import GetReport, Report
+
+logger = logging.getLogger(__name__)
+
+LOG_EPOCH = 1
+"""Of the replicated log. The state keeps its own epoch, so that no store sees a restore."""
+POLL_INTERVAL_S = 0.5
+
+
+class RestartRequiredError(Exception):
+    """The new members are ready. The replica must close its log, and open it again with its new configuration."""
+
+
+def prepare_founder(directory: DataDirectory, cluster_id: str) -> None:
+    """Permit a new replica to begin the replicated log together with the single one. Keeps an existing log."""
+    with directory.lock():
+        if not directory.list_log_paths():
+            with directory.replace_log() as staged:
+                staged.write_marker(BootstrapMarker(is_forced=False))
+                staged.write_identity(Identity(cluster_id=cluster_id, epoch=LOG_EPOCH))
+
+
+async def watch_members(
+    configuration: ReplicationConfiguration, load_members: Callable[[], tuple[Member, ...]]
+) -> None:
+    """Run beside an embedded log. Raises `RestartRequiredError`."""
+    await wait_for_founders(configuration, load_members)
+    raise RestartRequiredError
+
+
+async def wait_for_founders(
+    configuration: ReplicationConfiguration, load_members: Callable[[], tuple[Member, ...]]
+) -> None:
+    """Return once a replicated log can start. Until then, the previous configuration can be put back."""
+    last_reason = ""
+    while True:
+        try:
+            if len(members := load_members()) > 1:
+                return await _check_founders(msgspec.structs.replace(configuration, members=members))
+        except (FedbanditError, OSError, ValueError) as error:
+            if str(error) != last_reason:
+                logger.warning("%s cannot grow yet: %s", configuration.name, error)
+            last_reason = str(error)
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def convert_log(configuration: ReplicationConfiguration, directory: DataDirectory) -> None:
+    """Replace the embedded log, which moves to `superseded-*`. The caller has locked `directory`."""
+    async with open_sqlite_log(directory.sqlite_directory) as log:
+        items = await read_until(log.follow(), await log.read_commit_position())
+    with directory.replace_log() as staged:
+        staged.write_genesis(encode_continuation(items), BootstrapMarker(is_forced=False))
+        staged.write_identity(Identity(cluster_id=configuration.cluster_id, epoch=LOG_EPOCH))
+    logger.info(
+        "%s: the embedded log ended at position %d, and is now replicated", configuration.name, items[-1].position
+    )
+
+
+async def _check_founders(configuration: ReplicationConfiguration) -> None:
+    """Raise unless every other member is ready to begin the log, or one of them has begun it."""
+    await asyncio.to_thread(read_etcd_version, find_etcd(configuration.etcd_path))
+    peers = [member for member in configuration.members if member.name != configuration.name]
+    with closing(ControlTransport(configuration)) as transport:
+        requests = (transport.send(peer, LOG_EPOCH, GetReport(), configuration.probe_timeout_s) for peer in peers)
+        replies = await asyncio.gather(*requests, return_exceptions=True)
+    if any(isinstance(each, Report) and (each.is_running or (each.raft_state and not each.marker)) for each in replies):
+        return
+    for peer, reply in zip(peers, replies, strict=True):
+        if not isinstance(reply, Report):
+            raise LogUnavailableError(f"{reply}; start it")
+        if reply.host_problem:
+            raise LogUnavailableError(f"{peer.name}: {reply.host_problem}")
+        if reply.member_names != {member.name for member in configuration.members}:
+            raise LogUnavailableError(f"{peer.name} has the members {sorted(reply.member_names)}")
+        if reply.marker is None:
+            raise LogUnavailableError(f"{peer.name} lacks the data directory from `fedbandit replicas add`; copy it")

@@ -1,0 +1,108 @@
+"""One replica grows to three. `run_load` checks that no increment is lost or counted twice."""
+
+import random
+import shutil
+import time
+
+import pytest
+
+from fedbandit.server.deployment import find_free_ports
+from tests.admin.harness import list_ledgers, run_chain, run_load, upload_evidence, wait_for_progress
+from tests.waiting import wait_until
+
+
+def add_replicas(chain):
+    chain.run_command("replicas", "add", "--host", "127.0.0.1", "--host", "127.0.0.1", "--port", find_free_ports(6))
+    chain.reload_replica_list()
+
+
+def read_log(chain):
+    return (chain.directory / "replica-1/serve.log").read_text()
+
+
+def test_single_replica_serves_until_the_others_run_and_then_grows_without_a_new_epoch(tmp_path):
+    with run_chain(tmp_path / "chain") as chain, run_load(chain) as stores:
+        chain.run_command("offers", "pause", "bread")
+        add_replicas(chain)
+        add_replicas_again = ("replicas", "add", "--host", "127.0.0.1", "--host", "127.0.0.1")
+        chain.run_command(*add_replicas_again, "--port", chain.cluster.configs[1].port)
+        chain.cluster.start_replica(1)
+        wait_until(lambda: "cannot grow yet: replica-3 is unreachable" in read_log(chain))
+        wait_for_progress(stores)
+        before, pid = chain.admin.get_status(), chain.cluster.get_pid(0)
+        shutil.copytree(chain.directory / "replica-1/data", tmp_path / "old-disk")
+        chain.cluster.start_replica(2)
+        chain.run_command("status", "--wait", 120)
+        wait_for_progress(stores)
+        after = chain.admin.get_status()
+        assert (after.epoch, chain.cluster.get_pid(0)) == (before.epoch, pid) and after.position > before.position
+
+        chain.cluster.kill_replica(0)
+        chain.run_command("offers", "resume", "bread")
+        shutil.rmtree(chain.directory / "replica-1/data")
+        shutil.move(tmp_path / "old-disk", chain.directory / "replica-1/data")
+        chain.cluster.start_replica(0)
+        chain.run_command("status", "--wait", 120)
+        assert "paused" not in chain.run_command("offers", "list")
+
+
+def test_previous_configuration_works_while_a_new_replica_lacks_its_data_directory(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        path = chain.cluster.config_paths[0]
+        previous = path.read_text()
+        add_replicas(chain)
+        shutil.rmtree(chain.directory / "replica-3/data")
+        chain.cluster.kill_replica(0)
+        for index in range(3):
+            chain.cluster.start_replica(index)
+        wait_until(lambda: "replica-3 lacks the data directory" in read_log(chain))
+        chain.cluster.kill_replica(0)
+        path.write_text(previous)
+        chain.cluster.start_replica(0)
+        upload_evidence(chain, "001")
+
+
+@pytest.mark.slow
+def test_restored_chain_keeps_its_epoch_and_can_be_restored_again(tmp_path):
+    def restore_backup():
+        path, backup_path = chain.cluster.config_paths[0], tmp_path / f"{len(indexes)}.backup"
+        chain.run_command("backup", "create", backup_path)
+        for index in indexes:
+            chain.cluster.kill_replica(index)
+        chain.run_command("backup", "restore", backup_path, path, "--changes", chain.directory / "changes.sqlite")
+        for index in indexes:
+            chain.cluster.start_replica(index)
+        chain.cluster.wait_until_ready()
+        return chain.admin.get_status().epoch
+
+    with run_chain(tmp_path / "chain") as chain, run_load(chain) as stores:
+        indexes = range(1)
+        epoch = restore_backup()
+        add_replicas(chain)
+        indexes = range(3)
+        for index in (1, 2):
+            chain.cluster.start_replica(index)
+        chain.cluster.wait_until_ready([1, 2, 0])
+        wait_for_progress(stores)
+        assert chain.admin.get_status().epoch == epoch < restore_backup()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_crashes_during_the_growth_leave_one_working_cluster(tmp_path, seed):
+    source = random.Random(seed)
+    with run_chain(tmp_path / "chain") as chain, run_load(chain):
+        add_replicas(chain)
+        merged_counts = {store_id: ledger[0] for store_id, ledger in list_ledgers(chain).items()}
+        for index in (1, 2):
+            chain.cluster.start_replica(index)
+        wait_until(lambda: "is now replicated" in read_log(chain))
+        for _ in range(3):
+            time.sleep(source.expovariate(1.0) ** 2 / 2)
+            indexes = source.sample(range(3), source.randint(1, 3))
+            for index in indexes:
+                chain.cluster.kill_replica(index)
+            for index in indexes:
+                chain.cluster.start_replica(index)
+        chain.run_command("status", "--wait", 120)
+        assert all(ledger[0] >= merged_counts[store_id] for store_id, ledger in list_ledgers(chain).items())
