@@ -39,6 +39,9 @@ class DeploymentDirectory:
         """Return each replica.toml as written, with its relative paths."""
         return {path: load_toml(path, ReplicaConfig) for path in find_replica_configs(self.path)}
 
+    def read_replica_urls(self) -> tuple[str, ...]:
+        return load_toml(self.admin_config_path, self._config_type).replica_urls
+
     def read_public_names(self) -> tuple[str, ...]:
         config = load_toml(self.admin_config_path, self._config_type)
         return config.public_names if isinstance(config, AdminConfig) else ()

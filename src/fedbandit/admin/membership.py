@@ -13,38 +13,55 @@ from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.configuration import ALL_INTERFACES, Member, choose_listen_address
 from fedbandit.replication.data_directory import DataDirectory
+from fedbandit.replication.growth import prepare_founder
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.deployment import PORTS_PER_REPLICA, REPLICA_FILE_NAME, create_member
 
 Configs = Mapping[Path, ReplicaConfig]
 
-ADDED_REPLICA_NAMES = ("replica-4", "replica-5")
+ADDED_REPLICA_COUNT = 2
 
 
 def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int | None) -> list[Path]:
-    """Grow from three replicas to five, or complete an interrupted run. Return the new configuration paths."""
-    if len(hosts) != 2:
-        raise InputError(f"3 replicas grow to 5, so give --host twice; got {len(hosts)}")
+    """Grow from one replica to three or from three to five, or complete an interrupted run.
+
+    Return the new configuration paths.
+    """
+    if len(hosts) != ADDED_REPLICA_COUNT:
+        raise InputError(f"a cluster grows by {ADDED_REPLICA_COUNT} replicas, so give --host twice; got {len(hosts)}")
     with lock_directory(directory.path):
         existing = directory.read_replica_configs()
-        new_paths = [directory.path / name / REPLICA_FILE_NAME for name in ADDED_REPLICA_NAMES]
+        is_single = len(directory.read_replica_urls()) == 1
+        old_count = 1 if is_single or _repeats_first_growth(list(existing.values()), hosts, port) else 3
+        numbers = range(old_count + 1, old_count + 1 + ADDED_REPLICA_COUNT)
+        new_paths = [directory.path / f"replica-{number}" / REPLICA_FILE_NAME for number in numbers]
         configs = {path: config for path, config in existing.items() if path not in new_paths}
         size_error = InputError(
-            f"only a deployment of 3 replicas can grow, and this one has {len(existing)}; "
+            f"only a deployment of 1 or 3 replicas can grow, and this one has {len(existing)}; "
             "to change a replica's host, use `fedbandit replicas replace NAME --host HOST`"
         )
-        if len(configs) != 3:
+        if len(configs) != old_count:
             raise size_error
         template = next(iter(configs.values()))
         for path, host in zip(new_paths, hosts, strict=True):
             member_port = _choose_port(configs, host, port, template.port)
             configs[path] = _relocate_config(template, path.parent.name, host, member_port)
-        if existing.keys() == configs.keys():  # All five may be running, so their addresses and settings stay.
+        if existing.keys() == configs.keys():  # All may be running, so their addresses and settings stay.
             if any(existing[path].url != configs[path].url for path in new_paths):
                 raise size_error
             configs = existing
-        _write_configs(directory, _join_members(configs), new_paths)
+        joined = _join_members(configs)
+        for path in new_paths if is_single else ():
+            prepare_founder(DataDirectory(path.parent / "data"), template.replication.cluster_id)
+        _write_configs(directory, joined, new_paths)
     return new_paths
+
+
+def _repeats_first_growth(configs: Sequence[ReplicaConfig], hosts: Sequence[str], port: int | None) -> bool:
+    """Return whether the arguments name the second and the third of three replicas."""
+    if [config.host for config in configs[1:]] != list(hosts):
+        return False
+    return configs[0].host not in hosts if port is None else configs[1].port == port
 
 
 def replace_replica(directory: DeploymentDirectory, name: str, host: str | None, port: int | None) -> Path:

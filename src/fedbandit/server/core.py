@@ -11,6 +11,7 @@ from typing import Any, Protocol
 
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.replication.configuration import Member
+from fedbandit.replication.growth import RestartRequiredError
 from fedbandit.replication.lifecycle import open_log
 from fedbandit.replication.log import Log
 from fedbandit.server import ingress
@@ -54,7 +55,11 @@ def run_replica(config_path: Path, create_service: ServiceFactory) -> None:
 
     A worker that exits or hangs is restarted; other failures end the replica.
     """
-    run_until_signal(functools.partial(_run_replica, config_path, create_service))
+    try:
+        run_until_signal(functools.partial(_run_replica, config_path, create_service))
+    except* RestartRequiredError:
+        logger.info("the new replicas are ready; restarting with a replicated log")
+        run_until_signal(functools.partial(_run_replica, config_path, create_service))
 
 
 async def _run_replica(config_path: Path, create_service: ServiceFactory, workers: WorkerPool) -> None:

@@ -57,9 +57,10 @@ def replace_replica(name: str, host: str | None, port: int | None, session: Admi
 @_port_option
 @session_option
 def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession) -> None:
-    """Prepare the directories for growing from three replicas to five."""
+    """Prepare the directories for growing from one replica to three, or from three to five."""
     paths = membership.add_replicas(DeploymentDirectory(session.config_path), hosts, port)
-    start_advice = f"Copy {' and '.join(str(path.parent) for path in paths)} to their hosts and start them."
+    directories = " and ".join(str(path.parent) for path in paths)
+    start_advice = f"Copy {directories} to their hosts, with any `data` directory, and start them."
     _print_steps([_COPY_ADVICE, start_advice, *_list_address_steps(session)])
 
 
