@@ -52,6 +52,7 @@ class Group:
 
 
 CHAINS, STANDARD = [RANDOM_CHAIN_NAME], list(STANDARD_SCENARIOS)
+OTHER_MATCHES = [f"matches-{name}" for name in ("useless", "reversed", "weak", "by-offer", "labels", "weekly", "thin")]
 GROUPS = {
     "standard": Group(STANDARD, range(3), targets={"federated@0.3.0": 0.9}),
     "chains": Group(CHAINS, range(48), targets={"federated@0.3.0": 0.9}),
@@ -69,6 +70,13 @@ GROUPS = {
     "launch": Group([LAUNCH_NAME], range(4), targets={"best centralized": 1.4}),
     # The groups below are not in the suite `tuning`.
     "contexts": Group(["retail-contexts"], range(1, 5)),
+    "matches": Group(["matches"], range(1, 7), store_count=3000),
+    "late-matches": Group(["matches"], range(1, 7), LATE, 3000),
+    "other-matches": Group(OTHER_MATCHES, range(1, 3), store_count=3000),
+    "late-other-matches": Group(OTHER_MATCHES, range(1, 3), LATE, 3000),
+    "all-stores-matches": Group(["matches"], range(1, 3)),
+    "600-matches": Group(["matches-600"], range(1, 3), store_count=3000),
+    "eight-stores-matches": Group(["matches"], range(1, 7), store_count=8),
     "stress": Group(list(STRESS_SCENARIOS), range(1)),
     "half-year": Group(["half-year"], range(1)),
     "keyless": Group(CHAINS, range(48), {"keyed_share": 0.0}),

@@ -1,8 +1,8 @@
-"""Apart from the noised values, nothing that leaves a store depends on an outcome or on eligibility.
+"""Apart from the noised values, nothing that leaves a store depends on an outcome, on eligibility or on a match level.
 
 A history is a public script (checkouts with customer keys and coupon counts, waits, link failures, catalogue changes,
-holdouts, restarts, crashes, copies, renewals and upgrades) plus a secret for each checkout (eligibility, outcome and
-the outcome's delay).
+holdouts, restarts, crashes, copies, renewals and upgrades) plus a secret for each checkout (eligibility, outcome,
+the outcome's delay and match levels).
 """
 
 import itertools
@@ -52,6 +52,7 @@ class Secret(NamedTuple):
     redeemed: bool | None
     """None if the outcome is never reported."""
     delay_round_count: int
+    match_levels: dict = {}  # noqa: RUF012
 
 
 class Round(NamedTuple):
@@ -60,6 +61,7 @@ class Round(NamedTuple):
     duration_s: float
     coupon_count: int = 1
     has_private_checkouts: bool = False
+    has_levels: bool = False
 
 
 class Observation(NamedTuple):
@@ -76,6 +78,7 @@ secrets = st.builds(
     st.sampled_from([None, None, *map(frozenset, [(), OFFER_IDS[:1], OFFER_IDS[1:]])]),
     st.sampled_from([True, False, None]),
     st.sampled_from([0, 0, 1, 3]),
+    st.dictionaries(st.sampled_from(OFFER_IDS), st.integers(0, 7)),
 )
 secret_cycles = st.lists(secrets, min_size=1, max_size=7)
 costs = st.sampled_from([BUDGET, BUDGET * 2 // 5])
@@ -100,6 +103,7 @@ rounds = st.builds(
     ),
     st.sampled_from([0.2, 1.0, 10.0, 33.0]),
     st.sampled_from([1, 1, 3]),
+    st.booleans(),
     st.booleans(),
 )
 UNDISTURBED_ROUNDS = [Round([*CUSTOMER_KEYS, None, *[NEW_KEY] * 4], "none", each) for each in (45, 5, 5, 5, 40, 5) * 2]
@@ -139,7 +143,8 @@ def observe_history(
         link_class=HoldingLink,
     )
     statuses, outcomes, checkout_indexes = [], [], itertools.count()
-    for round_index, (customer_keys, event, duration_s, coupon_count, has_private_checkouts) in enumerate(script):
+    for round_index, each_round in enumerate(script):
+        customer_keys, event, duration_s, coupon_count, has_private_checkouts, has_levels = each_round
         store.link.is_down = event == "cut_link"
         coordinator.apply_change(UpdateOffers(("bread",), is_paused=event == "pause_offer"))
         coordinator.apply_change(SetHoldout((STORE_ID,) if event == "holdout" else ()))
@@ -148,10 +153,11 @@ def observe_history(
             secret = get_secret(index, customer_key)
             key = f"card-{index}" if customer_key == NEW_KEY else customer_key
             arguments, is_private = (secret.eligible_offer_ids, key), has_private_checkouts and index % 3 == 0
+            options = {"is_private": is_private} | ({"match_levels": secret.match_levels} if has_levels else {})
             if coupon_count == 1:
-                references = [store.client.select_offer(*arguments, is_private=is_private).decision_id]
+                references = [store.client.select_offer(*arguments, **options).decision_id]
             else:
-                decisions = store.client.select_offers(coupon_count, *arguments, is_private=is_private)
+                decisions = store.client.select_offers(coupon_count, *arguments, **options)
                 references = [decision.coupon_code for decision in decisions]
             if secret.redeemed is not None:
                 outcomes += [(round_index + secret.delay_round_count, each, secret.redeemed) for each in references]

@@ -272,6 +272,25 @@ def test_refresh_makes_the_same_calls_for_all_outcomes(outlier_probability, step
     assert all(trace == traces[0] for trace in traces)
 
 
+def test_refresh_and_save_make_the_same_calls_for_all_match_levels():
+    traces, sizes = [], set()
+    for levels, redeemed_level, offer_id in [((0,), 0, None)] * 2 + [((7,), 7, "apple"), (range(8), 3, "bread")]:
+        learner = StoreLearner(0.0)
+        learner.set_offers(CATALOGUE, None, 0.0)
+        learner.advance(0.0)
+        for level in itertools.islice(itertools.cycle(levels), 3_000):
+            learner.sample_levels(dict.fromkeys(OFFER_IDS, level), None)
+            learner.ranking.select_matched_offer({"apple": level}, None)
+            learner.add_checkout(offer_id, level)
+            if offer_id and level == redeemed_level:
+                learner.add_redemption(offer_id, 0.0, 0, level)
+        traces.append(record_calls(functools.partial(learner.advance, 60.0)) + record_calls(learner.dump))
+        sizes.add(len(learner.dump()))
+    del traces[0]  # The first refresh fills caches.
+    assert ("fit", "infer_lifts") in traces[0]
+    assert all(trace == traces[0] for trace in traces) and len(sizes) == 1
+
+
 def test_refreshes_and_saves_of_the_learner_do_not_depend_on_eligibility(tmp_path):
     traces = []
     for eligible_offer_ids in (None, ()):

@@ -1,8 +1,10 @@
 import numpy as np
 import pytest
 
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.engine import Learner, Settings, run_learner
+from fedbandit.simulation.learners import load_learner_factory
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import build_workload
 
@@ -44,6 +46,22 @@ def test_regret_is_measured_against_each_contexts_best_offer():
     assert result.regret.sum() / statistics["served"] == pytest.approx((0.9 - 0.4) / 2)
     assert statistics["redeemed"] / statistics["served"] == pytest.approx(0.7, abs=0.01)
     assert statistics["keyed_share"] == 0.5
+
+
+def compute_lost_share(workload, learner_name, **settings):
+    result = run_learner(workload, load_learner_factory(learner_name), Settings(end_s=4 * DAY_S, **settings))
+    return result.regret.sum() / result.best_value.sum()
+
+
+@pytest.mark.parametrize("learner_name", ["local-only", "federated"])
+@pytest.mark.parametrize("settings", [{}, {"redemption_delay_s": 10_000.0, "eligibility": 0.5}])
+def test_stores_that_pass_match_levels_lose_less(learner_name, settings):
+    workload = generate_workload("matches", store_count=30, seed=1)
+    with_levels, without_levels = (
+        compute_lost_share(workload, learner_name, max_step_s=3600, uses_match_levels=each, **settings)
+        for each in (True, False)
+    )
+    assert 0 < with_levels < 0.6 * without_levels
 
 
 @pytest.mark.parametrize(

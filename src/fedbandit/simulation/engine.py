@@ -33,6 +33,8 @@ class Settings:
         eligibility: Probability that a class of customers is eligible for an offer.
         step_scale: Multiplies the length of every step.
         end_s: Stop early. Learners still plan for the whole campaign.
+        uses_match_levels: Whether the stores of `federated` and `local-only` pass a workload's match levels.
+        level_lifts: Their catalogue's initial lifts.
     """
 
     seed: int = 0
@@ -47,6 +49,8 @@ class Settings:
     step_scale: float = 1.0
     renew_every_days: float | None = None
     min_download_interval_s: float = 0.0
+    uses_match_levels: bool = True
+    level_lifts: tuple[float, ...] = ()
 
     @property
     def outcome_window_s(self) -> float:
@@ -78,6 +82,7 @@ class Customers:
         if self._period == (period := (phase, active.tobytes())):
             return
         self._period, self.active, self.rates = period, active, workload.redemption_rate[phase].astype(float)
+        self.base_rates = workload.redemption_rate[phase]  # A context's multiplier applies to these.
         self.can_serve = self._is_eligible & self.active  # Shape (classes, offers).
         self.best_value = np.empty((workload.store_count, len(self.can_serve)))
         contexts = self.contexts

@@ -27,7 +27,7 @@ def create_streams(store_count: int, offer_count: int, rng: np.random.Generator)
 
 
 @compile_kernel
-def _draw_uniform(stream: np.void) -> float:
+def draw_uniform(stream: np.void) -> float:
     """SplitMix64 (Steele, Lea and Flood, 2014), mapped to (0, 1]."""
     stream["counter"] += np.uint64(0x9E3779B97F4A7C15)
     bits = stream["counter"]
@@ -45,14 +45,14 @@ def draw_redemptions(stream: np.void, count: int, rate: float) -> int:
         return count
     variance = count * rate * (1.0 - rate)
     if variance > NORMAL_APPROXIMATION_VARIANCE:
-        normal = math.sqrt(-2.0 * math.log(_draw_uniform(stream))) * math.cos(2.0 * math.pi * _draw_uniform(stream))
+        normal = math.sqrt(-2.0 * math.log(draw_uniform(stream))) * math.cos(2.0 * math.pi * draw_uniform(stream))
         return min(max(round(count * rate + normal * math.sqrt(variance)), 0), count)
     hazard_per_decision = -math.log1p(-rate)
     redeemed = 0
     while stream["hazard"] < count * hazard_per_decision:
         count -= min(int(stream["hazard"] / hazard_per_decision) + 1, count)
         redeemed += 1
-        stream["hazard"] = -math.log(_draw_uniform(stream))
+        stream["hazard"] = -math.log(draw_uniform(stream))
     stream["hazard"] -= count * hazard_per_decision
     return redeemed
 

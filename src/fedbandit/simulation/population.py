@@ -9,17 +9,19 @@ from fedbandit.learning.store import cohorts, parameters
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.learner import compute_relative_values
+from fedbandit.learning.store.matching.ranking import BATCH_GROWTH
 from fedbandit.learning.store.posterior import refresh_posterior
 from fedbandit.learning.store.priors import Offers, StorePriors
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.simulation.engine import Settings, Step
+from fedbandit.simulation.matching import PopulationLifts
+from fedbandit.simulation.matching_kernels import serve_matched_customers, serve_matched_runs
 from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
 from fedbandit.simulation.store_kernels import StepArrays, serve_customers
-from fedbandit.simulation.workload import Campaign
+from fedbandit.simulation.workload import MATCH_LEVEL_COUNT, Campaign
 
-BATCH_GROWTH = 0.02
 NO_COLUMN = -1
 REFRESH_CELL_COUNT = 8000
 """The stores times the offers of one refresh, at which its arrays stay in the processor's cache."""
@@ -60,6 +62,8 @@ class StorePopulation:
         self._slot_count = 1
         self._has_new_prior = np.ones(store_count, bool)
         self._queue = RedemptionQueue()
+        """Its entries have the offer times `MATCH_LEVEL_COUNT`, plus the match level, for an offer."""
+        self.lifts: PopulationLifts | None = None
 
     def set_model(self, stores: IntArray, model: SegmentModel) -> None:
         """Give `stores` the prior in `model`, whose offer numbers are the campaign's offer indexes."""
@@ -70,31 +74,53 @@ class StorePopulation:
         self._packed_slots.discard(slot)
 
     def run_shared_decisions(
-        self, step: Step, stores: IntArray, offers: IntArray, counts: IntArray, rate_factors: FloatArray | float = 1.0
+        self,
+        step: Step,
+        stores: IntArray,
+        offers: IntArray,
+        counts: IntArray,
+        rate_factors: FloatArray | float = 1.0,
+        keyless_shares: FloatArray | None = None,
     ) -> tuple[IntArray, IntArray]:
         """Make `counts[i]` shared decisions for `offers[i]` at `stores[i]`, out of `step.decision_count`.
 
         Return the counts of eligible customers and of their redemptions, whenever those will be reported.
         The other customers stay in `step.decision_count`, to be served privately.
+        `keyless_shares` select the customers' contexts. By default, they are those of all checkouts.
         """
-        self._assign_columns(step.active, step.start_s)
-        shown, redeemed = step.serve_offers(stores, offers, counts, rate_factors)
+        self._start_step(step)
+        if not len(self.offers):
+            return np.zeros_like(counts), np.zeros_like(counts)
         is_active = self.columns[offers] != NO_COLUMN
+        if self.lifts is None:
+            shown, redeemed = step.serve_offers(stores, offers, counts, rate_factors)
+        else:
+            shown, redeemed = serve_matched_runs(
+                self.index_table,
+                self._create_step_arrays(step),
+                self.lifts.get_arrays(step.customers),
+                stores,
+                self.columns[offers],
+                counts,
+                np.full(len(stores), rate_factors),
+                np.full(len(stores), 1.0 - self._settings.keyed_share if keyless_shares is None else keyless_shares),
+            )
+            np.subtract.at(step.decision_count, stores, shown)
         np.add.at(self.schedule[layout.NEW_CHECKOUT_COUNT], stores, shown)
         self.schedule[layout.LAST_CHECKOUT_S, stores] = step.start_s
-        if is_active.any():
+        self._has_stale_indexes[stores] = True
+        if self.lifts is None and is_active.any():
             cells = stores[is_active], self.columns[offers[is_active]]
             np.add.at(self.index_table[layout.NEW_COUNT], cells, shown[is_active])
             np.add.at(self._shown, cells, shown[is_active])
             np.add.at(self._redeemed, cells, redeemed[is_active])
             if not self._is_delayed:
                 np.add.at(self.index_table[layout.NEW_REDEEMED], cells, redeemed[is_active])
-            self._has_stale_indexes[stores] = True
         return shown, redeemed
 
     def run_private_decisions(self, step: Step) -> Outcomes | None:
         """Serve the rest of the step. With `records_outcomes`, return all of its decisions, shared ones too."""
-        self._assign_columns(step.active, step.start_s)
+        self._start_step(step)
         if not len(self.offers):
             return Outcomes._make(np.zeros((4, 0), np.int64)) if self._records_outcomes else None
         if step.decision_count.any():
@@ -108,15 +134,23 @@ class StorePopulation:
         self._shown[cells] = self._redeemed[cells] = 0
         if self._is_delayed:
             stores, offers = (np.repeat(each, outcomes.redeemed) for each in outcomes[:2])
+            labels = offers * MATCH_LEVEL_COUNT
+            if self.lifts is not None:
+                labels += self.lifts.take_redeemed_levels(*cells)
             decision_s = self._rng.uniform(step.start_s, step.end_s, len(stores))
             report_s = decision_s + draw_delays_s(len(stores), self._settings, self._rng)
-            self._queue.add_redemptions(Redemptions(stores, offers, decision_s, report_s))
+            self._queue.add_redemptions(Redemptions(stores, labels, decision_s, report_s))
         return outcomes
 
-    def _serve_stores(self, step: Step) -> None:
-        """In each round, every store refreshes if that is due, and then serves until its next refresh."""
-        customers, stores = step.customers, np.flatnonzero(step.decision_count)
-        arrays = StepArrays(
+    def _start_step(self, step: Step) -> None:
+        contexts, settings = step.customers.contexts, self._settings
+        if self.lifts is None and contexts is not None and settings.uses_match_levels:
+            self.lifts = PopulationLifts(contexts, self._campaign.store_count, settings.level_lifts, self._rng)
+        self._assign_columns(step.active, step.start_s)
+
+    def _create_step_arrays(self, step: Step) -> StepArrays:
+        customers = step.customers
+        return StepArrays(
             self._is_delayed,
             self._batch_growth,
             self.offers,
@@ -128,6 +162,10 @@ class StorePopulation:
             self._shown,
             self._redeemed,
         )
+
+    def _serve_stores(self, step: Step) -> None:
+        """In each round, every store refreshes if that is due, and then serves until its next refresh."""
+        arrays, stores = self._create_step_arrays(step), np.flatnonzero(step.decision_count)
         self._pack_priors(stores)
         served, is_due = np.zeros(len(stores), np.int64), self._has_changed_prior(stores)
         while len(stores):
@@ -142,8 +180,12 @@ class StorePopulation:
                 self._has_stale_indexes[stale] = False
             schedule = self.schedule[: layout.OBSERVED_S, stores]
             counts = np.minimum(total - served, cohorts.count_checkouts_until_refresh(schedule))
-            rotations = schedule.sum(axis=0).astype(np.int64)
-            serve_customers(self.index_table, self._indexes, arrays, stores, counts, rotations, parameters.STORE)
+            tables = self.index_table, self._indexes, arrays
+            if self.lifts is None:
+                serve_customers(*tables, stores, counts, schedule.sum(axis=0).astype(np.int64), parameters.STORE)
+            else:
+                contexts = self.lifts.get_arrays(step.customers)
+                serve_matched_customers(*tables, contexts, stores, counts, parameters.STORE)
             self.schedule[layout.NEW_CHECKOUT_COUNT, stores] += counts
             self.schedule[layout.LAST_CHECKOUT_S, stores] = (
                 step.start_s + (step.end_s - step.start_s) * (served + counts - 1) / total
@@ -165,6 +207,8 @@ class StorePopulation:
             refresh = refresh_posterior(
                 evidence, schedule, self.priors, slots, self._offer_facts, due_s[chunk], parameters.STORE
             )
+            if self.lifts is not None:
+                self.lifts.refresh_stores(stores, evidence, refresh, self.priors, slots)
             self.evidence[:, stores], self.schedule[:, stores] = evidence, schedule
             self.index_table[:, stores], self._has_stale_indexes[stores] = refresh.index_table, True
             self._applied_priors[:, stores] = self.priors.rate[slots], self.priors.variance[slots]
@@ -181,8 +225,11 @@ class StorePopulation:
 
     def _report_redemptions(self, now_s: float) -> None:
         if redemptions := self._queue.take_redemptions(now_s):
-            is_active = self.columns[redemptions.offers] != NO_COLUMN
-            stores, offers, decision_s, report_s = (field[is_active] for field in redemptions)
+            is_active = self.columns[redemptions.offers // MATCH_LEVEL_COUNT] != NO_COLUMN
+            stores, labels, decision_s, report_s = (field[is_active] for field in redemptions)
+            offers, levels = np.divmod(labels, MATCH_LEVEL_COUNT)
+            if self.lifts is not None:
+                self.lifts.add_redemptions(stores, levels, self.columns[offers])
             delay_bins, columns = layout.DELAY_BINS[delay.get_delay_bins(report_s - decision_s)], self.columns[offers]
             np.add.at(self.evidence, (layout.REPORT_COUNT + delay_bins, stores, columns), np.float32(1))
             np.add.at(self.schedule[layout.NEW_REPORT_COUNT], stores, 1.0)
@@ -216,6 +263,8 @@ class StorePopulation:
         offers, campaign = np.flatnonzero(active), self._campaign
         if np.array_equal(offers, self.offers):
             return
+        if self.lifts is not None:
+            self.lifts.set_offers(offers, self.columns[offers])
         # `NO_COLUMN` selects the zeros that are appended.
         self.evidence, self.index_table = (
             np.pad(table, ((0, 0), (0, 0), (0, 1))).take(self.columns[offers], axis=2)

@@ -21,8 +21,8 @@ Arrays = dict[str, NDArray[Any]]
 HOURLY_TRAFFIC = np.array([0.4, 0.55, 0.7, 0.9, 0.8, 0.7, 0.75, 0.9, 1, 1, 0.8, 0.5, 0.25, *[0] * 9, 0.1, 0.25])
 """Relative to the peak, starting at 09:00 local time."""
 TIME_ZONE_COUNT = 3
-CATEGORY_COUNT, BRAND_COUNT, CONTEXT_COUNT, AUDIENCE_COUNT, SEGMENT_COUNT = 60, 150, 256, 8, 8
-LEVEL_LIFT = np.array([1.0, 3.0, 8.5, 16.0])
+CATEGORY_COUNT, MIN_BRAND_COUNT, CONTEXT_COUNT, AUDIENCE_COUNT, SEGMENT_COUNT = 60, 150, 256, 8, 8
+LEVEL_LIFT = (1.0, 3.0, 8.5, 16.0)
 """By match level: no purchase, one of the category, one of the brand, and the brand on three or more visits."""
 LEVEL_LIFT_SD = np.array([0.45, 0.33, 0.14, 0.14])
 BRAND_IN_BASKET_PROBABILITY = np.array([0.0, 0.0, 0.068, 0.19])
@@ -31,6 +31,7 @@ ACTIVITY_SD = 0.55
 CATEGORY_SD, BRAND_SD, AUDIENCE_SD = 0.3, 0.35, 0.05
 STORE_LEVEL_SD, SEGMENT_OFFER_SD, STORE_OFFER_SD = 0.15, 0.08, 0.13
 DISCOUNT_ELASTICITY = 0.05
+LABEL_SD, LABEL_OFFER_SD = 0.6, 0.4
 
 
 @dataclass(frozen=True)
@@ -47,8 +48,18 @@ class RetailChain:
     seed_offset: int = 0
     has_contexts: bool = False
     """Without them, every customer has the mean rates."""
+    level_lifts: tuple[float, ...] = LEVEL_LIFT
+    lift_sd_scale: float = 1.0
+    """Multiplies the spread of the offers' log lifts around `level_lifts`."""
+    label_count: int = 0
+    """If positive, each offer gives every customer one of this many labels, with random frequencies and lifts."""
+
+    @property
+    def brand_count(self) -> int:
+        return max(MIN_BRAND_COUNT, self.active_offer_count + self.new_offers_per_week)
 
 
+_MATCHES = RetailChain(28, 12_000, (600.0, 3000.0), new_offers_per_week=0, has_contexts=True)
 RETAIL_CHAINS = {
     "retail": RetailChain(21, 2000),
     "retail-long": RetailChain(42, seed_offset=10),
@@ -59,6 +70,15 @@ RETAIL_CHAINS = {
     "retail-weekly": RetailChain(28, new_offers_per_week=60, seed_offset=40),
     "retail-thin": RetailChain(28, 2000, (250.0, 700.0), seed_offset=50),
     "retail-contexts": RetailChain(21, 2000, has_contexts=True),
+    "matches": _MATCHES,
+    "matches-useless": replace(_MATCHES, level_lifts=(1.0,) * 4, lift_sd_scale=0.0),
+    "matches-reversed": replace(_MATCHES, level_lifts=tuple(1 / each for each in LEVEL_LIFT)),
+    "matches-weak": replace(_MATCHES, level_lifts=(1.0, 1.2, 1.5, 1.8), lift_sd_scale=0.3),
+    "matches-by-offer": replace(_MATCHES, level_lifts=(1.0,) * 4, lift_sd_scale=3.0),
+    "matches-labels": replace(_MATCHES, label_count=8),
+    "matches-weekly": replace(_MATCHES, new_offers_per_week=30),
+    "matches-thin": replace(_MATCHES, checkouts_per_day=(100.0, 400.0)),
+    "matches-600": replace(_MATCHES, active_offer_count=600),
 }
 
 
@@ -66,33 +86,37 @@ def _draw_offers(chain: RetailChain, rng: Generator) -> Arrays:
     """Each week's new offers replace the oldest ones. The active offers have distinct brands."""
     duration_s, active_count = chain.day_count * DAY_S, chain.active_offer_count
     replacement_s = np.repeat(np.arange(7 * DAY_S, duration_s, 7 * DAY_S), chain.new_offers_per_week)
-    brands = rng.choice(BRAND_COUNT, active_count, replace=False).tolist()
+    brands = rng.choice(chain.brand_count, active_count, replace=False).tolist()
     for _ in replacement_s:
-        brands.append(rng.choice(np.setdiff1d(np.arange(BRAND_COUNT), brands[-active_count:])))
+        brands.append(rng.choice(np.setdiff1d(np.arange(chain.brand_count), brands[-active_count:])))
     return {
         "offer_start_s": np.append(np.zeros(active_count), replacement_s),
         "offer_end_s": np.append(replacement_s, np.full(active_count, duration_s)),
         "offer_brand": np.array(brands),
-        "offer_category": rng.integers(CATEGORY_COUNT, size=BRAND_COUNT)[brands],
-        "offer_value": rng.lognormal(0, chain.value_sd, BRAND_COUNT)[brands],
+        "offer_category": rng.integers(CATEGORY_COUNT, size=chain.brand_count)[brands],
+        "offer_value": rng.lognormal(0, chain.value_sd, chain.brand_count)[brands],
         "offer_discount": np.minimum(rng.lognormal(np.log(0.22), 0.55, len(brands)), 1.0),
     }
 
 
-def _draw_contexts(offers: Arrays, rng: Generator) -> Arrays:
+def _draw_contexts(chain: RetailChain, offers: Arrays, rng: Generator) -> Arrays:
     """Return the context arrays. `context_multiplier` is not normalized yet."""
     category, brand = offers["offer_category"], offers["offer_brand"]
     activity = rng.normal(0, ACTIVITY_SD, (CONTEXT_COUNT, 1))
     category_score = activity + rng.normal(0, 0.64, CATEGORY_COUNT)
     has_category = (category_score > rng.normal(size=category_score.shape))[:, category]
-    brand_score = 0.5 * activity + rng.normal(-0.7, 0.4, BRAND_COUNT)
+    brand_score = 0.5 * activity + rng.normal(-0.7, 0.4, chain.brand_count)
     brand_score = (brand_score - rng.normal(size=brand_score.shape))[:, brand]
-    match = has_category * (1 + (brand_score > 0) + (brand_score > 1))
+    match: NDArray[Any] = has_category * (1 + (brand_score > 0) + (brand_score > 1))
     has_key = np.arange(CONTEXT_COUNT) < DEFAULT_KEYED_SHARE * CONTEXT_COUNT
     is_in_basket = rng.random(match.shape) < BRAND_IN_BASKET_PROBABILITY[match]
     match = np.where(has_key[:, None], match, 1 + is_in_basket)  # Level 1 has about the lift of an unknown history.
     audience = rng.integers(AUDIENCE_COUNT, size=CONTEXT_COUNT)
-    log_lift = np.log(LEVEL_LIFT) + rng.normal(0, LEVEL_LIFT_SD, (BRAND_COUNT, len(LEVEL_LIFT)))[brand]
+    log_lift = rng.normal(np.log(chain.level_lifts), chain.lift_sd_scale * LEVEL_LIFT_SD, (chain.brand_count, 4))[brand]
+    if chain.label_count:
+        frequencies = rng.dirichlet(np.ones(chain.label_count), len(brand))
+        match = np.array([rng.choice(chain.label_count, CONTEXT_COUNT, p=each) for each in frequencies]).T
+        log_lift = rng.normal(rng.normal(0, LABEL_SD, chain.label_count), LABEL_OFFER_SD, frequencies.shape)
     log_multiplier = log_lift[np.arange(len(brand)), match]
     log_multiplier += rng.normal(0, AUDIENCE_SD, (AUDIENCE_COUNT, len(brand)))[audience]
     return {
@@ -132,7 +156,7 @@ def _draw_rates(chain: RetailChain, arrays: Arrays, rng: Generator) -> Arrays:
     multiplier, offer_count = arrays["context_multiplier"] / mean_multiplier, len(mean_multiplier)
     log_rate = np.log(mean_multiplier) + DISCOUNT_ELASTICITY * np.log(arrays["offer_discount"])
     log_rate += rng.normal(0, CATEGORY_SD, CATEGORY_COUNT)[arrays["offer_category"]]
-    log_rate += rng.normal(0, BRAND_SD, BRAND_COUNT)[arrays["offer_brand"]]
+    log_rate += rng.normal(0, BRAND_SD, chain.brand_count)[arrays["offer_brand"]]
     log_rate += rng.normal(0, chain.offer_sd, offer_count)
     log_rate += np.log(chain.median_rate) - np.median(log_rate)
     log_rate = log_rate + rng.normal(0, SEGMENT_OFFER_SD, (SEGMENT_COUNT, offer_count))[arrays["segment"]]
@@ -146,7 +170,7 @@ def generate_retail_chain(chain: RetailChain, seed: int, store_count: int | None
     """The offers and the contexts do not depend on `store_count`, so that chains of two sizes are comparable."""
     offer_rng, context_rng, store_rng, rate_rng = np.random.default_rng(seed + chain.seed_offset).spawn(4)
     arrays = _draw_offers(chain, offer_rng)
-    arrays |= _draw_contexts(arrays, context_rng)
+    arrays |= _draw_contexts(chain, arrays, context_rng)
     arrays |= _draw_stores(chain, store_count or chain.store_count, store_rng)
     arrays |= _draw_rates(chain, arrays, rate_rng)
     workload = build_workload(arrays)

@@ -12,6 +12,8 @@ from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import index
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
+from fedbandit.learning.store.matching import ranking
+from fedbandit.learning.store.matching.ranking import compute_batch_exposure
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import Table
 from fedbandit.simulation import outcomes
@@ -19,6 +21,7 @@ from fedbandit.simulation.compilation import compile_kernel, register_callee
 from fedbandit.simulation.outcomes import draw_redemptions
 
 register_callee(compute_index)
+register_callee(compute_batch_exposure)
 
 
 class StepArrays(NamedTuple):
@@ -44,7 +47,7 @@ class StepArrays(NamedTuple):
 
 
 @register_callee
-def _compute_column_index(table: Table, store: int, column: int, parameters: StoreParameters) -> float:
+def compute_column_index(table: Table, store: int, column: int, parameters: StoreParameters) -> float:
     return compute_index(
         np.float64(table[0, store, column]),
         np.float64(table[1, store, column]),
@@ -61,11 +64,24 @@ def _compute_column_index(table: Table, store: int, column: int, parameters: Sto
     )
 
 
+@register_callee
+def compute_batch_size(table: Table, store: int, column: int, batch_growth: float) -> float:
+    return compute_batch_exposure(
+        table[layout.NEW_COUNT, store, column],
+        table[layout.NEW_REDEEMED, store, column],
+        table[layout.TRIALS, store, column],
+        table[layout.PENDING, store, column],
+        table[layout.RISE_RATE, store, column],
+        batch_growth,
+    )
+
+
 def _compile_decisions() -> Callable[
     [Table, FloatArray, StepArrays, IntArray, IntArray, IntArray, StoreParameters], None
 ]:
     # numba's cache key covers closure variables, but not other files.
-    source_hash = hashlib.sha256("".join(map(inspect.getsource, (index, layout, outcomes))).encode()).hexdigest()
+    modules = index, layout, outcomes, ranking
+    source_hash = hashlib.sha256("".join(map(inspect.getsource, modules)).encode()).hexdigest()
 
     @compile_kernel
     def serve_customers(
@@ -96,13 +112,8 @@ def _compile_decisions() -> Callable[
                     if column < 0:
                         break
                     offer, value = step.offers[column], step.class_values[customer_class, column]
-                    size = table[layout.TRIALS, store, column] + table[layout.NEW_COUNT, store, column]
-                    # The odds of a rise or a fall change by a factor of e in about one expected redemption.
-                    test_size = 25 * (1.0 + table[layout.NEW_REDEEMED, store, column])
-                    size = min(
-                        size + table[layout.PENDING, store, column], test_size / table[layout.RISE_RATE, store, column]
-                    )
-                    batch_size, rate = max(1, int(min(count, step.batch_growth * size))), step.rates[store, offer]
+                    batch_size = max(1, int(min(count, compute_batch_size(table, store, column, step.batch_growth))))
+                    rate = step.rates[store, offer]
                     redeemed = draw_redemptions(step.streams[store, offer], batch_size, rate)
                     count -= batch_size
                     step.regret[store] += batch_size * (step.best_value[store, customer_class] - value * rate)
@@ -111,7 +122,7 @@ def _compile_decisions() -> Callable[
                     table[layout.NEW_COUNT, store, column] += batch_size
                     if not step.is_delayed:
                         table[layout.NEW_REDEEMED, store, column] += redeemed
-                    indexes[store, column] = _compute_column_index(table, store, column, parameters)
+                    indexes[store, column] = compute_column_index(table, store, column, parameters)
 
     return serve_customers
 

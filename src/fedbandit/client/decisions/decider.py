@@ -11,8 +11,6 @@ import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 
-import numpy as np
-
 from fedbandit.client.arguments import Checkout, ClosedError, get_match_level
 from fedbandit.client.budget.accountant import Accountant
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
@@ -37,7 +35,7 @@ from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, NO_MATCH_LEVEL
+from fedbandit.protocol.limits import NO_MATCH_LEVEL
 from fedbandit.protocol.view import ViewVersion
 
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
@@ -216,7 +214,7 @@ class Decider:
     def get_terminal_ranking(self) -> TerminalRanking:
         with self._lock:
             offers, time_s = self.get_ranking(), self._timeline.get_campaign_s()
-            scores = np.zeros((0, MATCH_LEVEL_COUNT))
+            scores = self._learner.ranking.score_levels([] if self._is_holdout else [each.offer_id for each in offers])
             return TerminalRanking(offers, scores, self.get_substitute_offers(), self._payloads, time_s)
 
     def get_substitute_offers(self) -> list[RankedOffer]:
@@ -381,7 +379,8 @@ class Decider:
             self.traffic.recent_unspent_count += self._is_holdout and not is_private  # A holdout looks up no key.
         shared = None if is_private or self._is_holdout else self._draw_shared_decision(customer_key, now_s, campaign_s)
         is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
-        levels = checkout.match_levels
+        if (levels := checkout.match_levels) is not None:
+            self._learner.sample_levels(levels, eligible_offer_ids)
         offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids, levels)
         decision = self._add_decision(offer_id, now_s, is_shared, levels)
         if shared is not None:
@@ -396,6 +395,8 @@ class Decider:
     ) -> str | None:
         if not self._is_holdout:
             ranking = self._learner.ranking
+            if match_levels is not None:
+                return ranking.select_matched_offer(match_levels, eligible_offer_ids)
             return ranking.leader_id if eligible_offer_ids is None else ranking.select_best_offer(eligible_offer_ids)
         offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
         return self._holdout_random.choice(offer_ids) if offer_ids else None

@@ -98,16 +98,16 @@ class OpenDecisions:
             self._mark_changed(block)
         if now_s + max_window_s > block.end_s:
             block.end_s = now_s + max_window_s + _END_SLACK_S
-        self._learner.add_checkout(offer_id)
+        level = NO_MATCH_LEVEL if match_levels is None or offer_id is None else match_levels.get(offer_id, 0)
+        self._learner.add_checkout(offer_id, level)
+        block.levels.append(level)
         if offer_id is None:
             block.entries += ENTRY.pack(NO_OFFER_CODE, 0.0)
             block.states.append(ABSENT)
-            block.levels.append(NO_MATCH_LEVEL)
             return None
         index = len(block.states)
         block.entries += ENTRY.pack(self._offer_codes.codes[offer_id], now_s - block.start_s)
         block.states.append(PENDING)
-        block.levels.append(NO_MATCH_LEVEL if match_levels is None else match_levels.get(offer_id, 0))
         self.totals.add_print(offer_id, now_s + self.campaign_offset_s)
         return f"{block.prefix}-{index}"
 
@@ -132,7 +132,7 @@ class OpenDecisions:
         ENTRY.pack_into(block.entries, index * ENTRY.size, offer_code, now_s - block.start_s)
         block.states[index], block.levels[index] = PENDING, level
         self.totals.add_print(offer_id, now_s - age_s + self.campaign_offset_s)
-        self._learner.ranking.add_decision(offer_id)
+        self._learner.add_decision(offer_id, level)
         return decision_id
 
     def record_outcome(self, decision_id: str, redeemed: bool, now_s: float, age_s: float = 0.0) -> OutcomeResult:
@@ -155,7 +155,7 @@ class OpenDecisions:
         delay_s = now_s - decision_s
         delay_bin = bisect.bisect_left(_DELAY_BIN_END_S, delay_s)
         block.states[index] = FIRST_DELAY_BIN + delay_bin
-        self._learner.add_redemption(offer_id, decision_s, delay_bin)
+        self._learner.add_redemption(offer_id, decision_s, delay_bin, block.levels[index])
         self.totals.add_redemption(offer_id, now_s - age_s + self.campaign_offset_s)
         self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
@@ -169,7 +169,7 @@ class OpenDecisions:
         self._mark_changed(block)
         block.states[index] = ABSENT
         offer_id, decision_s = self._decode_entry(block, index)
-        self._learner.remove_decision(offer_id, decision_s)
+        self._learner.remove_decision(offer_id, decision_s, block.levels[index])
         self.totals.add_print(offer_id, decision_s + self.campaign_offset_s, -1)
         return True
 
@@ -236,12 +236,12 @@ class OpenDecisions:
         for index, (old_state, state) in enumerate(zip(old_states, block.states, strict=True)):
             if old_state == state:
                 continue
-            offer_id, decision_s = self._decode_entry(block, index)
+            (offer_id, decision_s), level = self._decode_entry(block, index), block.levels[index]
             if old_state == ABSENT:
-                self._learner.ranking.add_decision(offer_id)
+                self._learner.add_decision(offer_id, level)
             if state == ABSENT:
-                self._learner.remove_decision(offer_id, decision_s)
+                self._learner.remove_decision(offer_id, decision_s, level)
             if state >= REDEEMED:
                 self._learner.add_redemption(
-                    offer_id, decision_s, None if state == REDEEMED else state - FIRST_DELAY_BIN
+                    offer_id, decision_s, None if state == REDEEMED else state - FIRST_DELAY_BIN, level
                 )

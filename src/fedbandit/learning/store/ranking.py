@@ -46,9 +46,9 @@ class Ranking:
         elif counters[NEW_COUNT] > self._cleared_count:
             self._verify_leader(counters)
 
-    def remove_decision(self, column: int) -> None:
+    def remove_decision(self, column: int, lift: float = 1.0) -> None:
         counters = self._counters[column]
-        counters[NEW_COUNT] = max(0.0, counters[NEW_COUNT] - 1.0)
+        counters[NEW_COUNT] = max(0.0, counters[NEW_COUNT] - lift)
         if column != self._leader:
             self._update_follower(column)
 

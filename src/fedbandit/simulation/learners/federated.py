@@ -220,7 +220,7 @@ class FederatedLearner(Learner):
         row, run = np.nonzero(added)
         store = stores[row]
         outcomes = self.population.run_shared_decisions(
-            step, store, policy.offers[store, run], added[row, run], rate_factors[row]
+            step, store, policy.offers[store, run], added[row, run], rate_factors[row], keyless_share[row]
         )
         self._contributions[:, store, run] += (added[row, run], *outcomes)
 

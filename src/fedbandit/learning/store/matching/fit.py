@@ -1,0 +1,138 @@
+"""The posterior of the lifts, from Gaussian approximations of the counts.
+
+    log rate[level, offer] = log view's rate + base[offer] + shared[level] + departure[level, offer]
+
+`base` has a flat prior. The view is one more observation: the rate's mean over the levels is the view's, times the
+store's common factor. Each hypothesis has its own variance of the departures. The first says that levels are useless,
+and the last ignores the catalogue. Given a hypothesis, the departures and `base` are integrated out offer by offer.
+That leaves -2 log likelihood as a quadratic form in (shared[0], ..., shared[-1], common factor, 1).
+
+Arrays have the axes (hypothesis, store, level, offer), or the last of them.
+Invariant: which operations a fit executes, and on how many values, depends on no level and on no outcome.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.store.likelihood import TINY, compute_softmax
+from fedbandit.learning.store.matching.parameters import MatchParameters
+from fedbandit.learning.store.state import Table
+
+_LINEARIZATION_SIZE = 2.0  # The redemptions that the previous estimate stands for in the point of linearization.
+_USELESS_VARIANCE = 1e-6
+_MAX_LOG_LIFT = 5.0
+
+
+class Counts(NamedTuple):
+    """
+    Attributes:
+        expected: The redemptions that the view's rate gives by now, without a lift.
+        shares: Of the store's checkouts.
+        lifts: The previous estimate.
+    """
+
+    redeemed: Table
+    expected: Table
+    shares: Table
+    lifts: Table
+
+
+class LiftPrior(NamedTuple):
+    """By store and level, the mean and the variance of the shared log lifts. By store, that of the common factor."""
+
+    mean: FloatArray
+    variance: FloatArray
+    common_variance: Table
+
+
+class Lifts(NamedTuple):
+    """
+    Attributes:
+        log_lifts: The posterior means, up to a constant for each offer.
+        departure_variance: By store, the posterior mean of the hypotheses' variances.
+        shared_variance: By store and level, of the shared lift over that of the mean redemption.
+    """
+
+    log_lifts: Table
+    departure_variance: Table
+    shared_variance: Table
+
+
+def sum_levels(values: Table) -> Table:
+    sums: Table = np.add.reduce(values, axis=-2, keepdims=True)
+    return sums
+
+
+class Likelihood:
+    """`forms` has the quadratic form of each hypothesis and store."""
+
+    def __init__(self, counts: Counts, view_variance: Table | float, parameters: MatchParameters) -> None:
+        self._parameters = parameters
+        self._variances = np.array([0.0, *parameters.departure_variances], counts.lifts.dtype)[:, None, None, None]
+        information, self._observed, mean_observed = self._linearize_counts(counts)
+        inflation = 1.0 + self._variances * information
+        self._precision = precision = information / inflation
+        self._loadings = self._redemption_shares / inflation  # Of the view's observation, on `base + shared`.
+        self._view_variance = view_variance + self._variances * sum_levels(self._loadings * self._redemption_shares)
+        view_observed = mean_observed - sum_levels((self._redemption_shares - self._loadings) * self._observed)
+        self._base_loading, score = sum_levels(self._loadings), precision * self._observed
+        view_gain = self._base_loading / self._view_variance
+        self._base_precision = sum_levels(precision) + view_gain * self._base_loading
+
+        # With the unknowns as a vector v: `v @ _view_row` is the view's residual, and `v @ _base_row` base's score.
+        self._view_row = np.concatenate([-self._loadings, np.ones_like(view_observed), view_observed], axis=-2)
+        self._base_row = view_gain * self._view_row
+        self._base_row[..., :-2, :] -= precision
+        self._base_row[..., -1:, :] += sum_levels(score)
+        forms = (self._view_row / self._view_variance) @ self._view_row.swapaxes(-1, -2)
+        self.forms: FloatArray = forms.astype(float)
+        self.forms -= (self._base_row / self._base_precision) @ self._base_row.swapaxes(-1, -2)
+        levels, level_score = np.arange(precision.shape[-2]), score.sum(axis=-1)
+        self.forms[..., levels, levels] += precision.sum(axis=-1)
+        self.forms[..., :-2, -1] -= level_score
+        self.forms[..., -1, :-2] -= level_score
+        constants = sum_levels(score * self._observed + np.log(inflation))
+        self.forms[..., -1, -1] += (constants + np.log(self._view_variance * self._base_precision)).sum(axis=(-1, -2))
+
+    def _linearize_counts(self, counts: Counts) -> tuple[Table, Table, Table]:
+        """Return the cells' precisions and observed log rates, and the view's observation of their weighted mean."""
+        redeemed, expected, shares, lifts = counts
+        size, offer_redeemed, offer_expected = _LINEARIZATION_SIZE, sum_levels(redeemed), sum_levels(expected * lifts)
+        common = (offer_redeemed.sum(axis=-1) + size) / (offer_expected.sum(axis=-1) + size)
+        rate = lifts * ((offer_redeemed + size) / (offer_expected + size / common[..., None]))
+        rate = (redeemed + size) / (expected + size / rate)
+        information, log_rate, mean_rate = expected * rate + TINY, np.log(rate), sum_levels(shares * rate)
+        self._redemption_shares = shares * rate / mean_rate
+        mean_observed = sum_levels(self._redemption_shares * log_rate) - np.log(mean_rate)
+        return information, log_rate + redeemed / information - 1.0, mean_observed
+
+    def infer_lifts(self, ended_forms: FloatArray, prior: LiftPrior) -> Lifts:
+        forms, dtype = self.forms + ended_forms, self._observed.dtype
+        mean, variance = np.zeros((2, *forms.shape[:2], forms.shape[2] - 1))
+        mean[1:, :, :-1], variance[1:, :, :-1], variance[0] = prior.mean, prior.variance, _USELESS_VARIANCE
+        mean[-1], variance[-1] = 0.0, self._parameters.lift_variance
+        variance[..., -1] = prior.common_variance
+        precision = forms[..., :-1, :-1] + np.eye(mean.shape[-1]) / variance[..., None]
+        covariance, score = np.linalg.inv(precision), mean / variance - forms[..., :-1, -1]
+        unknowns = np.ones((*forms.shape[:2], 1, forms.shape[2]))
+        unknowns[..., :-1] = score[..., None, :] @ covariance
+        deviance = (np.log(variance) + mean**2 / variance - score * unknowns[..., 0, :-1]).sum(axis=-1)
+        log_weights = -0.5 * (deviance + forms[..., -1, -1] + np.linalg.slogdet(precision)[1])
+        useless_probability = self._parameters.useless_probability
+        log_weights[0] += np.log(useless_probability / (1.0 - useless_probability) * (len(forms) - 1))
+        probabilities = compute_softmax(log_weights).astype(dtype)[..., None, None]
+
+        unknowns = unknowns.astype(dtype)
+        shared, base = unknowns[..., 0, :-2, None], unknowns @ self._base_row / self._base_precision
+        view_score = (unknowns @ self._view_row - self._base_loading * base) / self._view_variance
+        scores = self._precision * (self._observed - base - shared) + self._loadings * view_score
+        log_lifts = (probabilities * (shared + self._variances * scores)).sum(axis=0)
+        contrasts = np.eye(shared.shape[-2]) - self._redemption_shares.mean(axis=-1)[:, None]
+        shared_variance = (contrasts @ covariance[..., :-1, :-1] * contrasts).sum(axis=-1, keepdims=True)
+        return Lifts(
+            np.clip(log_lifts, -_MAX_LOG_LIFT, _MAX_LOG_LIFT),
+            (probabilities * self._variances).sum(axis=0),
+            (probabilities * shared_variance.astype(dtype)).sum(axis=0),
+        )

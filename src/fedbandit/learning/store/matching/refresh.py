@@ -1,0 +1,143 @@
+"""The lifts' part of a refresh. It follows that of the posterior, and corrects its result for the new lifts."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
+from fedbandit.learning.store import state as offer_layout
+from fedbandit.learning.store.likelihood import TINY, sum_offers
+from fedbandit.learning.store.matching import state as layout
+from fedbandit.learning.store.matching.fit import Counts, LiftPrior, Lifts, Likelihood, sum_levels
+from fedbandit.learning.store.matching.parameters import MatchParameters
+from fedbandit.learning.store.matching.state import MatchState
+from fedbandit.learning.store.posterior import Refresh
+from fedbandit.learning.store.priors import StorePriors
+from fedbandit.learning.store.state import Table
+from fedbandit.protocol.clock import DAY_S
+
+_POOLED_SAMPLE_COUNT = 4.0  # The samples that the shares over all offers stand for in one offer's.
+_MIN_SAMPLE_COUNT = 1e-3
+_ENDED_VIEW_VARIANCE = 10.0  # An ended offer is compared only with itself.
+
+
+class InitialLifts(NamedTuple):
+    """By level, the prior of the shared log lifts."""
+
+    mean: FloatArray
+    variance: FloatArray
+
+
+def create_initial_lifts(level_lifts: tuple[float, ...], level_count: int, parameters: MatchParameters) -> InitialLifts:
+    """A level past the end of the catalogue's `level_lifts` is expected to have their mean log lift."""
+    known = np.log(level_lifts[:level_count] or [1.0])
+    mean, variance = np.zeros(level_count), np.full(level_count, parameters.lift_variance)
+    mean[: len(known)], variance[: len(level_lifts)] = known - known.mean(), parameters.catalogue_variance
+    return InitialLifts(mean, variance)
+
+
+def refresh_lifts(
+    state: MatchState,
+    evidence: Table,
+    refresh: Refresh,
+    priors: StorePriors,
+    slots: IntArray,
+    initial_lifts: InitialLifts,
+    parameters: MatchParameters,
+) -> Table:
+    """Update `state`, the exposures in `evidence` and `refresh.index_table`. Return what multiplies an offer's index.
+
+    That is, by store, level and offer, the lift times a bonus for its uncertainty.
+    """
+    cells, table = state.cells, refresh.index_table
+    _mature_decisions(cells, refresh.reported_shares[:, None])
+    decision_count, mature_count, old_lifts = (
+        cells[layout.DECISION_COUNT],
+        cells[layout.MATURE_COUNT],
+        cells[layout.LIFT],
+    )
+    loadings = priors.loadings[slots, : priors.factor_count[slots].max()]
+    view_variance = priors.variance[slots] + (loadings[:, 1:] ** 2).sum(axis=1) + parameters.drift_variance
+    counts = _collect_counts(cells, priors.rate[slots, None])
+    prior = LiftPrior(*initial_lifts, loadings[:, 0, 0] ** 2 + parameters.drift_variance)
+    posterior = Likelihood(counts, view_variance[:, None], parameters).infer_lifts(state.ended_forms, prior)
+    lifts = np.exp(posterior.log_lifts)
+    lifts /= sum_levels(counts.shares * lifts)
+
+    # Earlier decisions count with the new lifts too.
+    exposure, change = evidence[offer_layout.get_cohort_rows(offer_layout.EXPOSURE)], lifts - old_lifts
+    total = np.maximum(exposure.sum(axis=0), (decision_count * old_lifts).sum(axis=1)) + TINY
+    total_change, mature_change = (decision_count * change).sum(axis=1), (mature_count * change).sum(axis=1)
+    exposure *= 1.0 + total_change / total
+    trials = table[offer_layout.TRIALS]
+    trials += mature_change * np.minimum(trials / (total * refresh.reported_shares + TINY), 1.0)
+    np.maximum(trials, table[offer_layout.SUCCESSES] / offer_layout.MAX_RATE, out=trials)
+    table[offer_layout.PENDING] = np.maximum(table[offer_layout.PENDING] + total_change - mature_change, 0.0)
+    cells[layout.LIFT] = lifts
+
+    factors = lifts * _compute_bonuses(table, posterior, counts.shares, lifts, decision_count, parameters)
+    # The more the lifts differ, the fewer checkouts can use what is learned about one offer.
+    log_lifts = posterior.log_lifts - sum_levels(counts.shares * posterior.log_lifts)
+    spread = (counts.shares * log_lifts**2).sum(axis=1).mean(axis=1, keepdims=True)
+    matched_count, checkout_count = state.totals[..., None]
+    matched_shares = matched_count / (np.maximum(checkout_count, matched_count) + TINY)
+    horizon_shares = 1.0 - matched_shares + matched_shares / (1.0 + parameters.horizon_discount * spread)
+    table[[offer_layout.HORIZON, offer_layout.RISE_ODDS]] *= horizon_shares
+
+    retention = np.exp(refresh.elapsed_s / (-parameters.memory_days * DAY_S))
+    cells[: layout.LIFT] *= retention.astype(cells.dtype)[:, None, None]
+    state.ended_forms[:] *= retention[:, None, None]
+    state.totals[:] *= retention
+    return factors
+
+
+def end_offers(state: MatchState, columns: IndexArray, parameters: MatchParameters) -> None:
+    """Keep what the offers in `columns` show about the shared lifts, and forget their departures."""
+    cells = state.cells.take(columns, axis=-1)
+    rates = (sum_levels(cells[layout.REDEEMED]) + 1.0) / (sum_levels(cells[layout.MATURE_COUNT]) + 1.0)
+    forms = Likelihood(_collect_counts(cells, rates), _ENDED_VIEW_VARIANCE, parameters).forms
+    forms[..., -2, :] = forms[..., -2] = 0.0
+    state.ended_forms[:] += forms
+    state.cells[: layout.LIFT, ..., columns] = 0.0
+
+
+def _collect_counts(cells: Table, rates: Table) -> Counts:
+    samples, redeemed = cells[layout.SAMPLE_COUNT], cells[layout.REDEEMED]
+    pooled = sum_offers(samples) + _MIN_SAMPLE_COUNT
+    samples = samples + pooled * (_POOLED_SAMPLE_COUNT / sum_levels(pooled))
+    expected = np.maximum(cells[layout.MATURE_COUNT], redeemed) * rates
+    return Counts(redeemed, expected, samples / sum_levels(samples), cells[layout.LIFT])
+
+
+def _mature_decisions(cells: Table, reported_shares: Table) -> None:
+    """Give each offer its reported share. Every level's open decisions close at the same rate."""
+    count, lifts = cells[layout.DECISION_COUNT], cells[layout.LIFT]
+    mature_count = np.minimum(cells[layout.MATURE_COUNT], count)
+    total, mature = sum_levels(count * lifts), sum_levels(mature_count * lifts)
+    missing = total * reported_shares - mature
+    closed_shares = np.minimum(np.maximum(missing, 0.0) / (total - mature + TINY), 1.0)
+    reopened_shares = np.maximum(-missing, 0.0) / (mature + TINY)
+    cells[layout.MATURE_COUNT] = mature_count + closed_shares * (count - mature_count) - reopened_shares * mature_count
+
+
+def _compute_bonuses(
+    table: Table, posterior: Lifts, shares: Table, lifts: Table, decision_count: Table, parameters: MatchParameters
+) -> Table:
+    """The index has a bonus for the offer's variance. Return a factor for what each level adds to that variance.
+
+    Open decisions count, so that exploration waits for their outcomes.
+    """
+    trials = table[offer_layout.TRIALS, :, None]
+    rate = table[offer_layout.SUCCESSES, :, None] / trials
+    offer_variance = 1.0 / (rate * (trials + table[offer_layout.PENDING, :, None]))
+    information = decision_count * lifts * rate
+    prior_shares = 1.0 / (1.0 + posterior.departure_variance * information)
+    own_shares = information * prior_shares + shares * lifts
+    own_shares /= sum_levels(own_shares)
+    level_information = sum_offers(information * prior_shares * (1.0 - own_shares))
+    shared_variance = np.minimum(posterior.shared_variance, 1.0 / (level_information + TINY))
+    variance = offer_variance + (posterior.departure_variance + shared_variance) * prior_shares * (1.0 - own_shares)
+    horizon = table[offer_layout.HORIZON, :, None] * rate * shares * lifts
+    z_score = parameters.optimism * np.sqrt(np.log1p(horizon * variance))
+    bonuses: Table = np.exp(z_score * (np.sqrt(variance) - np.sqrt(offer_variance)))
+    return bonuses

@@ -1,0 +1,57 @@
+"""A real store learner whose customers have match levels."""
+
+import heapq
+
+import numpy as np
+
+from fedbandit.learning.store.learner import StoreLearner
+from fedbandit.learning.store.matching import state as layout
+from fedbandit.learning.view.delay import get_delay_bins
+from fedbandit.protocol.limits import NO_MATCH_LEVEL
+from tests.learning.samples import START_S, create_catalogue
+
+LEVEL_SHARES = [0.4, 0.4, 0.15, 0.05]
+
+
+class MatchedStore:
+    """`rates` are by level and offer. Each checkout draws each offer's level from `level_shares`."""
+
+    def __init__(self, rates, catalogue=None, median_delay_s=0.0, level_shares=LEVEL_SHARES, seed=0):
+        self.rates, self.median_delay_s, self.rng = np.array(rates, float), median_delay_s, np.random.default_rng(seed)
+        self.level_shares, self.now_s, self._reports = level_shares, START_S, []
+        self.learner = StoreLearner(START_S)
+        self.set_catalogue(catalogue or create_catalogue(self.rates.shape[1]))
+
+    def set_catalogue(self, catalogue):
+        self.catalogue = catalogue
+        self.learner.set_offers(catalogue, None, self.now_s)
+        self.learner.advance(self.now_s)
+
+    def get_lifts(self):
+        """Return the estimates by level and offer, in the learner's order."""
+        return self.learner._lifts.get_state().cells[layout.LIFT, 0, : len(self.rates)]
+
+    def serve_checkouts(self, count, interval_s=40.0, matched_share=1.0):
+        """Return the share of the attainable value that is lost. Without levels, that is the best mean's."""
+        offers = np.array([int(offer_id) for offer_id in self.learner.prior_values])
+        mean_rates, earned, attainable = self.level_shares @ self.rates, 0.0, 0.0
+        for levels in self.rng.choice(len(self.rates), (count, self.rates.shape[1]), p=self.level_shares):
+            self.now_s += interval_s
+            while self._reports and self._reports[0][0] <= self.now_s:
+                report_s, offer_id, decision_s, level = heapq.heappop(self._reports)
+                self.learner.add_redemption(offer_id, decision_s, get_delay_bins(report_s - decision_s), level)
+            self.learner.advance(self.now_s)
+            rates = self.rates[levels, np.arange(len(levels))]
+            if self.rng.random() < matched_share:
+                match_levels = {str(offer): level for offer, level in enumerate(levels.tolist()) if level}
+                self.learner.sample_levels(match_levels, None)
+                offer_id = self.learner.ranking.select_matched_offer(match_levels, None)
+                level, known_rates = match_levels.get(offer_id, 0), rates
+            else:
+                offer_id, level, known_rates = self.learner.ranking.leader_id, NO_MATCH_LEVEL, mean_rates
+            self.learner.add_checkout(offer_id, level)
+            earned, attainable = earned + known_rates[int(offer_id)], attainable + known_rates[offers].max()
+            if self.rng.random() < rates[int(offer_id)]:
+                report_s = self.now_s + self.median_delay_s * self.rng.lognormal()
+                heapq.heappush(self._reports, (report_s, offer_id, self.now_s, level))
+        return 1 - earned / attainable
