@@ -203,6 +203,16 @@ def test_offer_that_was_never_eligible_is_measured_again_but_not_at_once(rng):
     assert count_daily_runs(START_S + 4 * HOUR_S + 60) < 3 < 15 < count_daily_runs(START_S + 12 * HOUR_S)
 
 
+def test_offers_that_few_customers_can_get_have_rates_before_their_redemptions_exceed_the_noise(rng):
+    chain, share, rates = describe_chain(150, 12, PILOT_S), 0.15, np.repeat([0.1, 0.005], 6)
+    table = draw_evidence(chain, np.tile(share * rates, (150, 1)), PILOT_S, rng, 200)
+    table["noised_count"] -= 200 * (1 - share)
+    estimate = estimate_models(table, chain, None)
+    assert summarize_estimate(estimate, chain).has_evidence.all()
+    assert estimate.models[0].prior.mean_rate[6:].max() < 0.025
+    assert estimate.fit.row_weights.mean() > 0.9
+
+
 def test_short_runs_before_a_stock_out_keep_their_rate():
     """Their counts are too noisy to show that the offer was eligible, but their redemptions do."""
     chain, ratios = describe_chain(80, 4, START_S + 9 * HOUR_S), []

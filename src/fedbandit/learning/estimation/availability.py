@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
 from fedbandit.learning.estimation.rows import Rows
 
 MIN_SHARE = 0.01
@@ -105,15 +105,24 @@ def fit_availability(rows: Rows, offer_count: int) -> Availability:
     change_probability = np.maximum(np.abs(zero_probability - zero_probability[bins.previous]), change_probability)
     posterior = _smooth_states(_compute_count_likelihood(rows, bins), bins, _SHARE_PRIOR, change_probability)
     path, peak_shares = np.maximum(posterior @ _SHARES, MIN_SHARE), np.ones(offer_count)
-    peak_shares[bins.offers] = peaks = bins.find_offer_maxima(path)
-    ratios = np.where(peaks < MIN_RESOLVED_SHARE, 1.0, path / peaks)
+    # The highest mean itself is often that of a few noisy rows at one end.
+    lower = 1 + path - np.sqrt(np.maximum(posterior @ _SHARES**2 - path**2, 0.0))
+    peak_shares[bins.offers] = peaks = bins.find_offer_maxima(path * (lower == bins.find_offer_maxima(lower)))
+    ratios = np.where(peaks < MIN_RESOLVED_SHARE, 1.0, np.minimum(path / peaks, 1.0))
     weights = np.minimum(ratios, ratios[bins.previous])  # A change can lie anywhere in the bins next to it.
     np.minimum.at(weights, bins.previous, ratios)
     # The rows of an offer that may never have been eligible do not show a low rate.
-    sums, noise_variance = (np.bincount(rows.offers, rows.trust * each) for each in (rows.sums, rows.sum_variance))
-    is_unredeemed = (sums < constants.RESIDUAL_LIMIT * np.sqrt(noise_variance))[bins.offers]
-    weights = weights**3 * np.where(is_unredeemed, np.minimum(peaks / _FULL_WEIGHT_SHARE, 1.0) ** 2, 1.0)
+    is_eligible = _is_above_noise(rows, rows.sums, rows.sum_variance, 1.0)
+    is_eligible |= _is_above_noise(rows, rows.counts, rows.count_variance, rows.decisions)
+    weights = weights**3 * np.where(is_eligible[bins.offers], 1.0, np.minimum(peaks / _FULL_WEIGHT_SHARE, 1.0) ** 2)
     return Availability(ratios[bins.by_row], weights[bins.by_row], peak_shares)
+
+
+def _is_above_noise(rows: Rows, values: FloatArray, variance: FloatArray, scale: FloatArray | float) -> BoolArray:
+    """Return, by offer, whether the sum of `values`, which would be proportional to `scale`, is significant."""
+    weights = rows.trust * scale / variance
+    totals, total_variance = np.bincount(rows.offers, weights * values), np.bincount(rows.offers, weights * scale)
+    return np.asarray(totals > constants.RESIDUAL_LIMIT * np.sqrt(total_variance))
 
 
 def _compute_change_probability(rows: Rows, bins: _Bins) -> FloatArray:
