@@ -171,9 +171,9 @@ class PanelLearner(FederatedLearner):
         return refresh.index_table.astype(float)
 
 
-def compute_panel_trust(table, arrival_s, chain):
+def compute_panel_trust(table, *arguments):
     """Give each panel row the weight 1. The bounds on faulty stores do not hold with this."""
-    trust, times_s = compute_trust(table, arrival_s, chain)
+    trust, times_s = compute_trust(table, *arguments)
     return np.where(table["slot_id"] < 0, 1.0, trust), times_s
 
 
