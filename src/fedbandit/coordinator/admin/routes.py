@@ -4,6 +4,7 @@ import dataclasses
 from typing import NamedTuple
 
 from fedbandit.coordinator.admin import dashboard, handlers, schema
+from fedbandit.coordinator.admin.addresses import get_addresses
 from fedbandit.coordinator.admin.guards import FormHandler, guard_api, guard_form, guard_page
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
@@ -14,6 +15,7 @@ from fedbandit.coordinator.operator_changes.changes import ChangePosition, Chang
 from fedbandit.coordinator.reporting.dispatch import RouteHandler
 from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.state.gateways import ADDRESSES_PATH, Addresses
 from fedbandit.coordinator.users.access import Permission
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.server.http import JSON_TYPE, HttpRequest, Response, build_json_response
@@ -43,6 +45,11 @@ _API_ROUTES = [
         handlers.get_replica,
         Operation("GET", REPLICA_PATH, "Describe this replica", {JSON_TYPE: ReplicaStatus}),
         needs_quorum=False,
+    ),
+    ApiRoute(
+        Permission.READ,
+        get_addresses,
+        Operation("GET", ADDRESSES_PATH, "Get the gateways, and the URLs that stores learn", {JSON_TYPE: Addresses}),
     ),
     ApiRoute(
         Permission.READ,

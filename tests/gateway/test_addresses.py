@@ -1,0 +1,68 @@
+"""Stores learn URLs from their views, and never depend on them."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from fedbandit.client.sync.failover import MAX_LEARNED_URL_COUNT, Failover, select_learned_urls
+from fedbandit.coordinator.operator_changes.changes import SetStoreUrls
+from fedbandit.protocol.codec import encode_message
+from fedbandit.server.deployment import find_free_ports
+from tests.admin.harness import run_chain, upload_increments, wait_for_sync
+from tests.gateway.harness import open_store_at, run_gateways
+
+URLS = [f"https://gateway-{index}.example.com" for index in range(9)]
+STORE_IDS = [f"store-{index}" for index in range(8_000)]
+
+
+def get_first_urls(urls):
+    return [select_learned_urls(encode_message(urls), store_id)[0] for store_id in STORE_IDS]
+
+
+def test_stores_spread_evenly_and_a_new_url_moves_only_its_share():
+    before, after = get_first_urls(URLS[:8]), get_first_urls(URLS)
+    assert all(900 < count < 1_100 for count in Counter(before).values())
+    assert {new for old, new in zip(before, after, strict=True) if new != old} == {URLS[8]}
+
+
+@pytest.mark.parametrize("encoded", [b"", b"\xc1", encode_message(["http://plain"]), encode_message([1])])
+def test_invalid_list_is_ignored(encoded):
+    assert select_learned_urls(encoded, "store") == []
+
+
+def test_configured_url_follows_at_most_three_learned_ones():
+    failover = Failover(["https://configured"], random.Random(0), 1.0)
+    failover.set_learned_urls(select_learned_urls(encode_message(URLS), "store"))
+    for _ in range(MAX_LEARNED_URL_COUNT):
+        assert failover.replica_url in URLS
+        failover.record_failure(1.0, 0.0)
+        assert (failover.list_spare_urls()[0] == "https://configured") == (failover.replica_url in URLS)
+    assert failover.replica_url == "https://configured"
+
+
+def test_store_keeps_learned_urls_across_a_restart_and_survives_a_wrong_list(tmp_path):
+    first_port = find_free_ports(6)
+    dead_url, *wrong_urls = (f"https://127.0.0.1:{first_port + index}" for index in range(6))
+    with run_chain(tmp_path) as chain, run_gateways(chain.deployment) as gateways:
+        with chain.open_store("001") as store:
+            upload_increments(store)
+        with open_store_at(chain, "001", dead_url) as store:
+            upload_increments(store)
+        chain.admin.submit_change(SetStoreUrls(tuple(wrong_urls)))
+        with open_store_at(chain, "001", *chain.admin.config.replica_urls) as store:
+            upload_increments(store, 3)
+            assert chain.run_command("addresses", "reset").split() == [gateways.configs[0].url]
+            position = chain.admin.get_status().position
+            wait_for_sync(store, lambda status: status.view_version[1] >= position)
+        with open_store_at(chain, "001", dead_url) as store:
+            upload_increments(store)
+
+
+def test_addresses_must_be_in_a_certificate(tmp_path):
+    with run_chain(tmp_path) as chain:
+        assert "set-public-names" in chain.run_command("addresses", "set", URLS[0], exit_code=1)
+        assert "is not a URL" in chain.run_command("addresses", "set", "gateway:443", exit_code=1)
+        assert "only the URLs of their store.toml" in chain.run_command("addresses", "list")
+        (url,) = chain.admin.config.replica_urls
+        assert chain.run_command("addresses", "set", url, url).split() == [url]
