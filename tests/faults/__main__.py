@@ -20,6 +20,7 @@ from tests.faults.run import FAULTS, RunOptions, run_locally
 @click.option("--replicas", "replica_count", type=click.Choice([1, 3, 5]), default=RunOptions.replica_count)
 @click.option("--stores", "store_count", type=click.IntRange(min=4), default=RunOptions.store_count)
 @click.option("--workers", "worker_count", default=RunOptions.worker_count, help="Ingress processes per replica.")
+@click.option("--gateways", "gateway_count", type=click.IntRange(0, 8), default=0, help="They fail too.")
 @click.option("--max-simultaneous", "max_round_size", type=click.IntRange(1, 4), default=RunOptions.max_round_size)
 @click.option("--privacy", "privacy_mode", type=click.Choice(["local", "distributed"]), default=RunOptions.privacy_mode)
 @click.option(

@@ -15,6 +15,7 @@ from pathlib import Path
 import psutil
 
 from fedbandit.server.config import load_replica_config
+from fedbandit.server.gateway.config import load_gateway_config
 from tests.faults.sandbox import Network, mount_disk, run_command
 from tests.faults.waiting import wait_until
 
@@ -31,12 +32,15 @@ class Part(enum.Flag):
     ALL = CORE | WORKERS | ETCD
 
 
-class Replica:
+class Server:
+    """A replica or a gateway, whose supervisor counts as its core."""
+
+    load_config = staticmethod(load_gateway_config)
+
     def __init__(self, index: int, config_path: Path, command_prefix: Sequence[str], arguments: Sequence[str]) -> None:
         self.index = index
         self.config_path = config_path
-        self.config = load_replica_config(config_path)
-        self.data_directory = Path(self.config.replication.data_directory)
+        self.config = self.load_config(config_path)
         self.is_leader = False
         """As of the last recovery."""
         self._clock_path = config_path.with_name("clock-offset")
@@ -46,8 +50,6 @@ class Replica:
         self._core: subprocess.Popen | None = None
         self._stop_count = 0
         self._lock = threading.RLock()
-        self._backups: list[Path] = []
-        self.back_up_disk()
 
     def __str__(self) -> str:
         return self.config.name + " (leader)" * self.is_leader
@@ -98,6 +100,16 @@ class Replica:
             yield
             os.pwrite(file.fileno(), struct.pack("d", 0), 0)
 
+
+class Replica(Server):
+    load_config = staticmethod(load_replica_config)
+
+    def __init__(self, *arguments) -> None:
+        super().__init__(*arguments)
+        self.data_directory = Path(self.config.replication.data_directory)
+        self._backups: list[Path] = []
+        self.back_up_disk()
+
     def move_data_to_own_disk(self) -> None:
         mount_disk(self.data_directory, DISK_BYTES)
         self.restore_disk(0)
@@ -128,14 +140,21 @@ class Replica:
 
 
 class Cluster:
-    def __init__(self, config_paths: Sequence[Path], network: Network | None, arguments: Sequence[str]) -> None:
+    def __init__(
+        self,
+        config_paths: Sequence[Path],
+        network: Network | None,
+        arguments: Sequence[str],
+        server_class: type[Server] = Replica,
+    ) -> None:
         """`arguments` precede the configuration file on the command line of `replica_process`."""
         self.network = network
         self.replicas = [
-            Replica(index, path, network.get_command_prefix(index) if network else [], arguments)
+            server_class(index, path, network.get_command_prefix(index) if network else [], arguments)
             for index, path in enumerate(config_paths)
         ]
-        for replica in self.replicas if network else []:
+        self._has_disks = network is not None and server_class is Replica
+        for replica in self.replicas if self._has_disks else []:
             replica.move_data_to_own_disk()
         self._is_closed = threading.Event()
         self._restarter = threading.Thread(target=self._restart_replicas, daemon=True)
@@ -149,7 +168,7 @@ class Cluster:
         self._restarter.join()
         for replica in self.replicas:
             replica.kill_processes()
-            if self.network:
+            if self._has_disks:
                 run_command("umount", "--lazy", replica.data_directory)
 
     def _restart_replicas(self) -> None:

@@ -190,6 +190,17 @@ class OfferChanged(_Event):
     is_confirmed: bool
 
 
+class OfferPaused(OfferChanged):
+    """`value` is 1 for a pause, and 0 for a resumption."""
+
+
+class GatewayRevoked(_Event):
+    """From the confirmation at `start_s` until `time_s`, when its token is registered again."""
+
+    start_s: float
+    url: str
+
+
 class AggregatorStarted(_Event):
     memo_key: str
     private_key: bytes
@@ -298,6 +309,8 @@ Event = (
     | StoreDiskFailed
     | BackupRestored
     | OfferChanged
+    | OfferPaused
+    | GatewayRevoked
     | AggregatorStarted
     | BatchAnswered
     | FaultsHealed

@@ -26,6 +26,7 @@ class Requirement(enum.Enum):
     SINGLE_REPLICA = "--replicas 1"
     NAMESPACES = "user namespaces or root, with unshare and ip"
     STRACE = "strace"
+    GATEWAYS = "--gateways"
     TERMINALS = "an agent on this machine"
 
 
@@ -40,11 +41,14 @@ class System:
     deployment_directory: Path
     epochs: list[int]
     cluster: Cluster | None = None
+    gateways: Cluster | None = None
     aggregator: Cluster | None = None
     aggregator_probes: BatchProbes | None = None
     agent_store: "AgentStore | None" = None
     active_faults: "list[Fault]" = field(default_factory=list)
     """Those that the current round has injected so far."""
+    deferred_repairs: list[Callable[[], None]] = field(default_factory=list)
+    """They need a quorum, and run once every fault of the round is healed."""
 
 
 @dataclass(frozen=True)

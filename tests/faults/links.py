@@ -90,6 +90,9 @@ class FaultyTransport:
         self._held_exchange_id = None
         return reply
 
+    def set_spare_urls(self, urls: list[str]) -> None:
+        self._transport.set_spare_urls(urls)
+
     def get_descriptor(self) -> int:
         return self._transport.get_descriptor()
 

@@ -9,6 +9,8 @@ import shutil
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedbandit.admin import recovery
 from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.admin.deployment import ADMIN_FILE_NAME
@@ -30,6 +32,8 @@ from tests.faults.fault import Fault, Requirement, System, define_fault, enter_a
 
 OPERATOR_FAULTS: list[Fault] = []
 ADDED_OFFER_COUNT = 4
+FILLER_COUNT = 90
+"""Their names compress to more than `MAX_POLLED_RECALL_BYTES`."""
 BUDGET_TARGET_COUNT = 3
 RAISED_EPSILONS = (2.0, 4.0, 8.0)
 LOWERED_EPSILONS = (0.5, 0.75, 1.5, 3.0)
@@ -94,6 +98,21 @@ def change_catalogue(system, random_source):
     if change_offer(system, UpsertOffers((offer,)), offer.offer_id, offer.value) and is_retired:
         change_offer(system, RetireOffers((offer.offer_id,)), offer.offer_id, None)
     yield offer.offer_id + ", retired" * is_retired
+
+
+@define_fault(OPERATOR_FAULTS, exclusion_group="large recall")
+def recall_within_large_change(system, random_source):
+    """The patch is too large to go with the recall, which therefore travels as an offer state."""
+    offer = Offer(f"paused-offer-{random_source.randrange(ADDED_OFFER_COUNT)}", outcome_window_s=0.0)
+    _apply_change(system, UpsertOffers((offer,)), events.OfferPaused, offer.offer_id, 0)
+    time.sleep(random_source.uniform(0.5, 1.5))
+    fillers = (
+        Offer(f"filler-{index}", name=random_source.randbytes(100).hex(), is_paused=True)
+        for index in range(FILLER_COUNT)
+    )
+    change = UpsertOffers((replace(offer, is_paused=True), *fillers))
+    _apply_change(system, change, events.OfferPaused, offer.offer_id, 1)
+    yield offer.offer_id
 
 
 def create_backup(system: System) -> None:

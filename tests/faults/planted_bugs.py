@@ -26,7 +26,7 @@ from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.messages import UploadRequest
-from tests.faults import terminal_bugs
+from tests.faults import gateway_bugs, terminal_bugs
 
 
 class RedrawingUploader(Uploader):
@@ -274,6 +274,7 @@ class PlantedBug:
     replica_count: int = 1
     """The fewest that expose the bug."""
     privacy_mode: str = "local"
+    gateway_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -322,6 +323,15 @@ PLANTED_BUGS = {
     ),
     "hold-lost-for-ever": PlantedBug(
         "recall_offer", "check_recall_delay", substitute_in_agent=terminal_bugs.stop_downloads_after_new_offer
+    ),
+    "offer-state-outdated": PlantedBug(
+        "recall_within_large_change",
+        "check_recalls_are_in_every_reply",
+        gateway_bugs.send_previous_offer_state,
+        gateway_count=1,
+    ),
+    "revocation-ignored": PlantedBug(
+        "revoke_gateway", "check_revoked_gateways_serve_nothing", gateway_bugs.ignore_revocations, gateway_count=1
     ),
     "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
     "overlap-unmasked": CohortBug(

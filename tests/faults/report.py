@@ -9,10 +9,10 @@ from pathlib import Path
 
 import numpy as np
 
-from fedbandit.protocol.messages import VIEW_PATH, UploadReply
+from fedbandit.protocol.messages import VIEW_PATH, UploadReply, ViewReply
 from tests.faults import events
 from tests.faults.checkers import find_violations
-from tests.faults.history import History, group_by
+from tests.faults.history import History, Notice, group_by
 
 MAX_EXAMPLES_PER_CHECKER = 3
 COUNT_KEYS = ("request_count", "acknowledged_count", "fault_count", "violation_count")
@@ -26,6 +26,9 @@ def build_report(history: History) -> dict:
         "request_count": len(history.exchanges),
         "acknowledged_count": sum(bool(sealed.acknowledged_uploads) for sealed in history.increments.values()),
         "held_reply_count": sum(exchange.held_s > 0 for exchange in history.exchanges),
+        "offer_state_count": sum(
+            each.reply.view.offer_state is not None for each in history.get_exchanges(ViewReply | Notice | UploadReply)
+        ),
         "terminal_decision_count": len(history.get_events(events.TerminalDecided)),
         "fault_count": sum(len(event.fault_names) for event in rounds),
         "violation_count": len(violations),

@@ -7,13 +7,19 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import msgspec
+
+from fedbandit.admin.client import AdminClient
+from fedbandit.admin.gateways import write_local_gateways
+from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
 from tests.faults import chain, events, sandbox, schedule
 from tests.faults.agent_store import start_agent_store
 from tests.faults.aggregator_faults import AGGREGATOR_FAULTS
-from tests.faults.cluster import Cluster
+from tests.faults.cluster import Cluster, Server
 from tests.faults.fault import Fault, Requirement, System
 from tests.faults.fleet import Fleet
+from tests.faults.gateway_faults import GATEWAY_FAULTS
 from tests.faults.history import load_history
 from tests.faults.operator_faults import OPERATOR_FAULTS, create_backup, record_state
 from tests.faults.probes import BatchProbes, ViewProbes
@@ -32,6 +38,7 @@ FAULTS = {
         *STORE_FAULTS,
         *AGGREGATOR_FAULTS,
         *OPERATOR_FAULTS,
+        *GATEWAY_FAULTS,
         *TERMINAL_FAULTS,
         *RECALL_FAULTS,
     )
@@ -39,7 +46,7 @@ FAULTS = {
 LOAD_FAULT_NAMES = [
     name
     for name, fault in FAULTS.items()
-    if fault.requirements.isdisjoint({Requirement.STATE_LOSS, Requirement.TERMINALS})
+    if fault.requirements.isdisjoint({Requirement.STATE_LOSS, Requirement.TERMINALS, Requirement.GATEWAYS})
 ]
 """The faults that keep the stores' state directories, for a run whose replicas the harness does not control."""
 START_TIMEOUT_S = 120.0
@@ -53,6 +60,7 @@ class RunOptions:
     replica_count: int = 3
     store_count: int = 24
     worker_count: int = 1
+    gateway_count: int = 0
     max_round_size: int = 4
     privacy_mode: str = "local"
     has_restores: bool = False
@@ -77,6 +85,7 @@ def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dic
         Requirement.SINGLE_REPLICA: cluster is not None and len(cluster.replicas) == 1,
         Requirement.NAMESPACES: cluster is not None and cluster.network is not None,
         Requirement.STRACE: can_inject_into_syscalls(),
+        Requirement.GATEWAYS: system.gateways is not None,
         Requirement.TERMINALS: system.agent_store is not None,
     }
     faults, skipped_names = [], {}
@@ -95,8 +104,12 @@ def start_stores(
     load: Load,
     state_directory: Path,
     history_directory: Path,
+    gateway_urls: tuple[str, ...] = (),
 ) -> Iterator[System]:
-    """Run `stores` against a running deployment. They continue from any state in `state_directory`."""
+    """Run `stores` against a running deployment. They continue from any state in `state_directory`.
+
+    With `gateway_urls`, every fourth store has the replicas' URLs and learns these. The others have only these.
+    """
     os.environ["no_proxy"] = "*"  # The client honours HTTPS_PROXY for every host except loopback.
     history_directory.mkdir(parents=True, exist_ok=True)
     writer = events.EventWriter(history_directory, time.time())
@@ -106,7 +119,12 @@ def start_stores(
     for store in stores:
         writer.write(store)
     configs = [chain.load_store_config(deployment_directory, store) for store in stores]
-    with ViewProbes(configs[0], history_directory) as probes:
+    probe_config = msgspec.structs.replace(configs[0], replica_urls=configs[0].replica_urls + gateway_urls)
+    configs = [
+        msgspec.structs.replace(config, replica_urls=gateway_urls) if gateway_urls and index % 4 != 3 else config
+        for index, config in enumerate(configs)
+    ]
+    with ViewProbes(probe_config, history_directory) as probes:
         if problem := schedule.wait_for_replicas([probes], time.time()):
             raise RuntimeError(f"the replicas did not start: {problem}")
         chain.lower_coordinator_limits(deployment_directory, stores)
@@ -182,11 +200,24 @@ def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
         network, cluster_options = plan_cluster(0)
         deployment_directory = directory / "deployment"
         deployment = chain.create_chain(deployment_directory, options.store_count, cluster_options, aggregator)
+        gateway_network = network and sandbox.Network(2, options.gateway_count)
+        hosts = gateway_network.hosts if gateway_network else ["127.0.0.1"] * options.gateway_count
+        changes = write_local_gateways(deployment.admin_config_path, hosts, options.worker_count)
         parts["cluster"] = stack.enter_context(Cluster(deployment.replica_config_paths, network, [*settings, "serve"]))
-        stores = chain.create_stores(options.store_count)
+        for change in changes.values():
+            session = AdminSession(deployment.admin_config_path)
+            session.client = AdminClient(session.client.config, START_TIMEOUT_S)
+            session.apply_change(change)
+        if changes:
+            parts["gateways"] = stack.enter_context(
+                Cluster(list(changes), gateway_network, ["", "0", "gateway"], Server)
+            )
+        stores, gateway_urls = chain.create_stores(options.store_count), tuple(x.gateway.url for x in changes.values())
         load = (Load.for_storms if options.is_storm_test else Load)(clock, planted_bug=options.planted_bug)
         directories = (directory / "stores", directory / "history")
-        system = replace(stack.enter_context(start_stores(deployment_directory, stores, load, *directories)), **parts)
+        system = replace(
+            stack.enter_context(start_stores(deployment_directory, stores, load, *directories, gateway_urls)), **parts
+        )
         has_terminals = any(
             Requirement.TERMINALS in FAULTS[name].requirements for name in options.fault_names or FAULTS
         )

@@ -73,6 +73,15 @@ class Network:
     def drop_packets(self, source: int, destination: int) -> contextlib.AbstractContextManager:
         return self._add_rule("", f"from {self.hosts[source]} to {self.hosts[destination]}")
 
+    @contextlib.contextmanager
+    def drop_packets_between(self, first_host: str, second_host: str) -> Iterator[None]:
+        """The hosts may be of any network."""
+        with (
+            self._add_rule("", f"from {first_host} to {second_host}"),
+            self._add_rule("", f"from {second_host} to {first_host}"),
+        ):
+            yield
+
     def drop_connections(self, source: int, destination: int) -> contextlib.AbstractContextManager:
         """Block the connections that `source` opens to `destination`, and leave those in the other direction."""
         hosts = f"from {self.hosts[source]} to {self.hosts[destination]}"

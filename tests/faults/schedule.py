@@ -70,6 +70,8 @@ def inject_round(system: System, fault_round: Round) -> tuple[float, list[str]]:
             system.active_faults.append(fault)
         logger.info("%s%s", "in a storm: " * fault_round.is_in_storm, "; ".join(descriptions))
         time.sleep(fault_round.duration_s)
+    while system.deferred_repairs:
+        system.deferred_repairs.pop()()
     return start_s, descriptions
 
 

@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tests.faults.cluster import REPOSITORY_DIRECTORY
+from tests.faults.gateway_faults import GATEWAY_FAULTS
 from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.terminal_faults import RECALL_FAULTS, TERMINAL_FAULTS
 
@@ -39,6 +40,15 @@ def test_terminals_keep_their_promises_under_each_of_their_faults(tmp_path):
     assert report["fault_count"] > 0 and report["terminal_decision_count"] > 0
 
 
+@pytest.mark.slow
+def test_promises_hold_through_failing_gateways(tmp_path):
+    names = [*(fault.name for fault in GATEWAY_FAULTS), "recall_within_large_change", "restore_old_backup"]
+    options = [f"--fault={name}" for name in names] + ["--gateways", "2", "--restores", "--privacy", "distributed"]
+    exit_code, report = run_harness(tmp_path, *options, "--replicas", "1", "--duration", "30")
+    assert (report["violations"], exit_code) == ([], 0)
+    assert report["fault_count"] > 0 and report["held_reply_count"] > 0
+
+
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 @pytest.mark.slow
 def test_checker_catches_planted_bug(tmp_path, name):
@@ -46,7 +56,7 @@ def test_checker_catches_planted_bug(tmp_path, name):
     bug = PLANTED_BUGS[name]
     arguments = ["--planted-bug", name, "--fault", bug.fault_name, "--privacy", bug.privacy_mode]
     for seed, duration_s in enumerate(SEARCH_DURATIONS_S):
-        options = f"--replicas {bug.replica_count} --seed {seed} --duration {duration_s}"
+        options = f"--replicas {bug.replica_count} --gateways {bug.gateway_count} --seed {seed} --duration {duration_s}"
         exit_code, report = run_harness(tmp_path, *arguments, *options.split())
         if bug.checker_name in report["violation_counts"]:
             break

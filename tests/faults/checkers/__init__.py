@@ -9,6 +9,7 @@ from tests.faults.checkers import (
     delivery,
     evidence,
     exhaustion,
+    gateways,
     noise,
     outcomes,
     privacy,
@@ -68,6 +69,8 @@ CHECKERS = {
     ),
     "Operations": (
         changes.check_offer_changes_are_durable,
+        changes.check_recalls_are_in_every_reply,
+        gateways.check_revoked_gateways_serve_nothing,
         changes.check_budget_changes_are_durable,
         delivery.check_errors_carry_a_refusal,
     ),

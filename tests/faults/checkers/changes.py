@@ -1,11 +1,16 @@
 """An operator's confirmed change is durable, and a restore repeats it."""
 
 import functools
+import zlib
+from collections import defaultdict
 from collections.abc import Iterator
 
-from fedbandit.protocol.catalogue import Catalogue
+from msgspec.structs import replace
+
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
+from fedbandit.protocol.offer_state import apply_offer_state
 from tests.faults import events
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.checkers.views import complete_views
@@ -28,6 +33,43 @@ def check_offer_changes_are_durable(history: History) -> Iterator[str]:
                 expected := list_possible_values(changes, exchange.sent.time_s, exchange.received_s, None)
             ):
                 yield f"{exchange} returned the value {value} for {offer_id}; expected one of {expected}"
+                return
+
+
+def check_recalls_are_in_every_reply(history: History) -> Iterator[str]:
+    """A reply's catalogue or offer state withholds an offer exactly if the last confirmed change has paused it."""
+    changes_by_offer = group_by(history.get_events(events.OfferPaused), lambda change: change.offer_id)
+    views = list(complete_views(history)) if changes_by_offer else []
+
+    @functools.cache
+    def decode_offers(catalogue: bytes) -> dict[str, Offer]:
+        return {
+            each.offer_id: each
+            for each in decode_message(catalogue, Catalogue).offers
+            if each.offer_id in changes_by_offer
+        }
+
+    @functools.cache
+    def is_withheld(offer_state: bytes, offer: Offer) -> bool:
+        catalogue = Catalogue((replace(offer, is_paused=False),))
+        return apply_offer_state(catalogue, zlib.decompress(offer_state)).offers[0].is_paused
+
+    offers_by_epoch = defaultdict(dict)  # An offer has one number in an epoch.
+    for exchange, view in views:
+        if "catalogue" not in view.lacking_sections:
+            offers_by_epoch[exchange.version.epoch].update(decode_offers(view.catalogue))
+    for exchange, view in views:
+        for offer_id, offer in offers_by_epoch[exchange.version.epoch].items():
+            if (offer_state := exchange.reply.view.offer_state) is not None:
+                source, is_paused = "offer state", is_withheld(offer_state, offer)
+            elif "catalogue" not in view.lacking_sections:
+                listed = decode_offers(view.catalogue).get(offer_id)
+                source, is_paused = "catalogue", listed is None or listed.is_paused
+            else:
+                continue
+            start_s = exchange.sent.time_s + exchange.held_s
+            if is_paused not in list_possible_values(changes_by_offer[offer_id], start_s, exchange.received_s, 1):
+                yield f"the {source} of {exchange} {'withholds' if is_paused else 'allows'} {offer_id}"
                 return
 
 
