@@ -21,6 +21,15 @@ def test_storm_acknowledges_and_merges_every_store(tmp_path, pytestconfig):
     assert figures["runs"]["empty-handler"][0]["acknowledged_count"] == 200
 
 
+@pytest.mark.slow
+def test_storm_is_merged_exactly_although_a_gateway_is_killed(tmp_path, pytestconfig):
+    options = ["--stores=200", "--enrolled=1", "--replicas=1", "--cores=1", "--gateways=2", "--fault=kill-gateway"]
+    command = [sys.executable, "-m", "benchmarks.storm", *options, "--json", tmp_path / "out.json"]
+    subprocess.run(command, check=True, cwd=pytestconfig.rootpath)
+    figures = json.loads((tmp_path / "out.json").read_text())
+    assert figures["acknowledged_count"] == figures["merged_count"] == 200
+
+
 def test_totals_check_detects_a_lost_and_a_repeated_increment(tmp_path):
     exchanges = create_chain(tmp_path, store_count=3, offer_count=8, replica_count=1).exchanges
     first, second, third = (exchange.increment for exchange in exchanges)

@@ -13,9 +13,12 @@ from benchmarks.propagation.probe import PROBE_INTERVAL_S, find_longest_gap_s, r
 from benchmarks.propagation.stores import INTERVAL_JITTER, WatchLoad
 from benchmarks.propagation.traffic import STEADY_INTERVAL_S, compute_daily_bytes, measure_exchanges
 from benchmarks.storm.chain import create_chain
+from benchmarks.storm.gateways import start_gateways
 from benchmarks.storm.generator import Load, run_load
 from benchmarks.storm.monitor import ServerMonitor
 from benchmarks.storm.scenario import divide_cpus
+from benchmarks.storm.summary import check_totals
+from benchmarks.storm.targets import read_coordinator_totals
 from fedbandit.cli.output import json_option, write_json
 from fedbandit.coordinator.estimates.publication_policy import MAX_PUBLICATIONS_PER_DAY
 from fedbandit.protocol.clock import DAY_S
@@ -39,6 +42,7 @@ POSITIVE = click.IntRange(min=1)
 @click.option("--offers", "offer_count", type=click.IntRange(min=8), default=60)
 @click.option("--replicas", "replica_count", type=click.Choice([1, 3, 5]), default=3)
 @click.option("--cores", "cores_per_replica", type=POSITIVE, default=4, help="Per replica.")
+@click.option("--gateways", "gateway_count", type=click.IntRange(min=0), default=0, help="On the replicas' cores.")
 @click.option("--mode", type=click.Choice(["held", "polling"]), default="held")
 @click.option(
     "--interval",
@@ -53,6 +57,7 @@ def main(
     offer_count: int,
     replica_count: int,
     cores_per_replica: int,
+    gateway_count: int,
     mode: str,
     interval_s: float,
     json_path: Path | None,
@@ -69,8 +74,12 @@ def main(
         options = {"replica_count": replica_count, "worker_count": max(1, len(cpu_sets[0]) - 1)}
         exchange_count = UPLOAD_COUNT + int(phase_s * CHANGE_COUNT / PROBE_INTERVAL_S)
         chain = create_chain(Path(directory), max(store_count, exchange_count), offer_count, exchange_count, **options)
-        config = chain.admin_config
-        with LocalCluster(chain.replica_config_paths, cpu_sets=cpu_sets) as cluster, ThreadPoolExecutor(2) as executor:
+        with (
+            LocalCluster(chain.replica_config_paths, cpu_sets=cpu_sets) as cluster,
+            start_gateways(chain, gateway_count, cpu_sets) as (front, _),
+            ThreadPoolExecutor(2) as executor,
+        ):
+            config = front.admin_config
             run_load(
                 Load(config.replica_urls, config.ca_certificate, chain.exchanges[:UPLOAD_COUNT], 1.0), generator_cpus
             )
@@ -85,10 +94,18 @@ def main(
                 times_s = time.time() + window_s + phase_s * (1 + np.arange(CHANGE_COUNT + 1))
                 time.sleep(times_s[0] - time.time())
                 arguments = (config.replica_urls, config.ca_certificate, chain.exchanges[UPLOAD_COUNT:], times_s[-1])
+                monitor.sample_processes()
+                start_cpu_s = monitor.get_cpu_s_by_role()
                 uploads = executor.submit(run_uploads, *arguments)
                 changes = submit_changes(chain, times_s[:-1].tolist())
                 probe_figures["longest_gap_s"] = find_longest_gap_s(uploads.result(), times_s[0], times_s[-1])
                 monitor.sample_processes()
+                cpu_s = monitor.get_cpu_s_by_role() - start_cpu_s
+                probe_figures["recall_cpu_us"] = {
+                    role: round(1e6 * each / CHANGE_COUNT / store_count, 1) for role, each in cpu_s.items()
+                }
+                uploaded = chain.exchanges[: UPLOAD_COUNT + len(uploads.result())]
+                check_totals(uploaded, *read_coordinator_totals(chain.admin_config))
                 if replica_count == 1:
                     return changes, None
                 leader, fault_s = cluster.find_leader(), time.time()
@@ -96,7 +113,7 @@ def main(
                 return changes, fault_s
 
             duration_s, futures = window_s + phase_s * (CHANGE_COUNT + 2.5), []
-            load = WatchLoad(chain, list(chain.tokens)[:store_count], window_s, duration_s, interval_s, mode == "held")
+            load = WatchLoad(front, list(chain.tokens)[:store_count], window_s, duration_s, interval_s, mode == "held")
             result = run_load(load, generator_cpus, lambda: futures.append(executor.submit(run_operator)))
             figures = summarize_arrivals(result, *futures[0].result()) | probe_figures
             sizes = measure_exchanges(chain.first_store_config)

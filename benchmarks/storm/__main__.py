@@ -24,6 +24,7 @@ POSITIVE = click.IntRange(min=1)
 @click.option(
     "--workers", "worker_count", type=POSITIVE, help="Per replica. Default: --cores minus 1; postgres: --cores."
 )
+@click.option("--gateways", "gateway_count", type=click.IntRange(min=0), default=0, help="On the replicas' cores.")
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local")
 @click.option("--hedging/--no-hedging", "is_hedging", default=True)
 @click.option("--fault", type=click.Choice(typing.get_args(Fault)))
@@ -36,8 +37,10 @@ def main(target_names: list[str], repeat_count: int, kills_leader: bool, json_pa
     scenario = Scenario(**options | ({"fault": "kill-leader"} if kills_leader else {}))
     if scenario.fault not in (None, "abuse") and set(target_names) != {"fedbandit"}:
         raise click.UsageError(f"the fault {scenario.fault} needs --target fedbandit: the peers have no failover")
-    if scenario.privacy == "distributed" and set(target_names) != {"fedbandit"}:
-        raise click.UsageError("--privacy distributed needs --target fedbandit")
+    if (scenario.privacy == "distributed" or scenario.gateway_count) and set(target_names) != {"fedbandit"}:
+        raise click.UsageError("--privacy distributed and --gateways need --target fedbandit")
+    if scenario.fault == "kill-gateway" and scenario.gateway_count < 2:
+        raise click.UsageError("the fault kill-gateway needs at least 2 gateways")
     if scenario.fault in ("kill-leader", "freeze-leader") and scenario.replica_count == 1:
         raise click.UsageError(f"the fault {scenario.fault} needs 3 or 5 replicas")
     raise_file_limit()

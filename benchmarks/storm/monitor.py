@@ -9,6 +9,7 @@ from collections.abc import Collection
 import psutil
 
 from fedbandit.coordinator.estimates.publisher import ESTIMATOR_NAME
+from fedbandit.server.gateway import process as gateway_process
 from fedbandit.server.overload import find_cpu_clock
 
 
@@ -19,6 +20,8 @@ def _get_role(process: psutil.Process) -> str:
         return process.name()
     if ESTIMATOR_NAME in arguments:
         return "estimator"
+    if gateway_process.WORKER_NAME in arguments or "gateway" in arguments:
+        return "gateway"
     is_worker = any(argument.endswith(":run_worker") for argument in arguments)
     return "worker" if is_worker or arguments == psutil.Process().cmdline() else "core"
 

@@ -13,15 +13,16 @@ from typing import Literal
 
 from benchmarks.storm.abuse import abuse_replicas
 from benchmarks.storm.chain import create_chain
+from benchmarks.storm.gateways import start_gateways
 from benchmarks.storm.generator import Load, run_load
 from benchmarks.storm.monitor import ServerMonitor
 from benchmarks.storm.summary import check_totals, summarize_load, unmask_exchanges
 from benchmarks.storm.targets import TARGETS
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.server.deployment import ClusterOptions
-from fedbandit.server.local_cluster import LocalCluster
+from fedbandit.server.local_cluster import LocalCluster, LocalGateways
 
-Fault = Literal["kill-leader", "freeze-leader", "restart-all", "abuse"]
+Fault = Literal["kill-leader", "freeze-leader", "restart-all", "abuse", "kill-gateway"]
 
 WARM_UP_STORE_COUNT = 600
 SETTLE_S = 1.5
@@ -40,6 +41,7 @@ class Scenario:
     fault: Fault | None
     privacy: Literal["local", "distributed"] = "local"
     is_hedging: bool = True
+    gateway_count: int = 0
 
 
 def divide_cpus(replica_count: int, cores_per_replica: int) -> tuple[list[list[int]], list[int]]:
@@ -73,8 +75,9 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
             aggregator=aggregator and aggregator.link,
         )
         target = stack.enter_context(TARGETS[target_name](chain, cpu_sets))
+        front, gateways = stack.enter_context(start_gateways(chain, scenario.gateway_count, cpu_sets))
         warm_up = Load(
-            chain.admin_config.replica_urls,
+            front.admin_config.replica_urls,
             chain.admin_config.ca_certificate,
             chain.exchanges[:WARM_UP_STORE_COUNT],
             window_s=0.3,
@@ -85,10 +88,10 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
         run_load(warm_up, generator_cpus)
         time.sleep(SETTLE_S)
         if scenario.fault == "abuse":
-            stack.enter_context(abuse_replicas(chain))
+            stack.enter_context(abuse_replicas(front))
         exchanges = chain.exchanges[WARM_UP_STORE_COUNT:active_count]
         load = dataclasses.replace(warm_up, exchanges=exchanges, window_s=scenario.window_s)
-        figures = _measure_storm(scenario, load, target.cluster, cpu_sets, generator_cpus)
+        figures = _measure_storm(scenario, load, target.cluster, gateways, cpu_sets, generator_cpus)
         figures["merged_count"] = 0
         if target.read_totals is not None:
             merged_count, totals = target.read_totals()
@@ -101,7 +104,12 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
 
 
 def _measure_storm(
-    scenario: Scenario, load: Load, cluster: LocalCluster | None, cpu_sets: list[list[int]], generator_cpus: list[int]
+    scenario: Scenario,
+    load: Load,
+    cluster: LocalCluster | None,
+    gateways: LocalGateways | None,
+    cpu_sets: list[list[int]],
+    generator_cpus: list[int],
 ) -> dict[str, object]:
     monitor, is_finished = ServerMonitor({cpu for cpus in cpu_sets for cpu in cpus}), threading.Event()
     leader = cluster.find_leader() if cluster else None
@@ -120,6 +128,10 @@ def _measure_storm(
             time.sleep(scenario.window_s / 2)
             monitor.sample_processes()
             (cluster.kill_replica if scenario.fault == "kill-leader" else cluster.pause_replica)(leader)
+        elif scenario.fault == "kill-gateway":
+            time.sleep(scenario.window_s / 2)
+            monitor.sample_processes()
+            gateways.kill_replica(0)
         fault_s = time.time()
         while not is_finished.wait(0.5):
             monitor.sample_processes()

@@ -31,6 +31,7 @@ from fedbandit.simulation.workload import MAX_DURATION_S, Workload, load_workloa
 @click.command("demo")
 @click.option("--stores", "store_count", type=click.IntRange(1, MAX_STORE_COUNT), help="[default: fits this machine]")
 @click.option("--replicas", type=click.Choice(["1", "3", "5"]), help="[default: 3, or 1 without etcd]")
+@click.option("--gateways", "gateway_count", type=click.IntRange(0, 16), default=0, help="Stores use only those.")
 @click.option(
     "--duration",
     "duration_s",
@@ -69,7 +70,7 @@ from fedbandit.simulation.workload import MAX_DURATION_S, Workload, load_workloa
 )
 @click.option("--machines", "machine_count", type=click.IntRange(1), help="Split the stores over `fedbandit fleet`s.")
 @click.option("--host", default="127.0.0.1", show_default=True, help="This machine's address for the stores.")
-@click.option("--port", type=click.IntRange(0, 65_505), default=0, help="The first of up to 31. [default: free ports]")
+@click.option("--port", type=click.IntRange(0, 65_484), default=0, help="The first of up to 52. [default: free ports]")
 @click.option(
     "--report", "report_path", type=click.Path(dir_okay=False, path_type=Path), default="report.html", show_default=True
 )
@@ -83,6 +84,7 @@ from fedbandit.simulation.workload import MAX_DURATION_S, Workload, load_workloa
 def command(
     store_count: int | None,
     replicas: str | None,
+    gateway_count: int,
     duration_s: float,
     is_real_time: bool,
     time_scale: float | None,
@@ -127,6 +129,7 @@ def command(
         save_workload(campaign.workload, saved_workload_path)
     setup = Setup(
         replica_count=replica_count,
+        gateway_count=gateway_count,
         privacy=DEFAULT_PRIVACY,
         has_aggregator=privacy == "distributed",
         conditions=planning.Conditions(seed, keyed_share, redemption_delay_s),

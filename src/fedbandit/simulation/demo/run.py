@@ -12,6 +12,7 @@ import psutil
 
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment import Deployment, DeploymentOptions, create_deployment
+from fedbandit.admin.gateways import write_local_gateways
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.coordinator.operator_changes.changes import SetCampaign, UpsertOffers
 from fedbandit.privacy.budget import convert_to_nanoepsilon
@@ -19,7 +20,7 @@ from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.deployment import PORTS_PER_REPLICA, ClusterOptions
-from fedbandit.server.local_cluster import LocalCluster
+from fedbandit.server.local_cluster import LocalCluster, LocalGateways
 from fedbandit.simulation.cohort_audit import audit_cohorts, read_cohorts
 from fedbandit.simulation.demo.audit import Evidence, StoreEvidence
 from fedbandit.simulation.demo.campaign import Campaign, Conditions, Interval, build_catalogue, build_store_plans
@@ -32,6 +33,9 @@ from fedbandit.simulation.fleet.resources import GIB
 
 ELECTION_TIMEOUT_S = 2.0
 """The replicas share their disk and cores with the stores, so an fsync can outlast the default."""
+REPLICA_PORT_COUNT = 31
+"""From `Setup.port`: the fleet's, and those of ten replicas. The gateways' follow."""
+GATEWAY_WORKER_COUNT = 2
 SAMPLE_INTERVAL_S = 1.0
 SAMPLES_PER_MEMORY_MEASUREMENT = 5
 MAX_SAMPLE_COUNT = 400
@@ -64,6 +68,7 @@ class Setup:
     core_count: float
     """Of all machines that run stores."""
     min_download_interval_s: float
+    gateway_count: int = 0
 
 
 class CampaignRun:
@@ -93,12 +98,21 @@ class CampaignRun:
             )
             aggregator = create_aggregator_deployment(directory / "aggregator", options)
         deployment = self._create_deployment(directory, aggregator.link if aggregator else None)
+        gateway_hosts = [self._setup.host] * self._setup.gateway_count
+        gateway_port = self._setup.port + REPLICA_PORT_COUNT if self._setup.port else None
+        gateway_changes = write_local_gateways(
+            deployment.admin_config_path, gateway_hosts, GATEWAY_WORKER_COUNT, gateway_port
+        )
         with (
             LocalCluster(aggregator.replica_config_paths if aggregator else [], AGGREGATOR_COMMAND),
             LocalCluster(deployment.replica_config_paths) as self._cluster,
+            contextlib.ExitStack() as stack,
             FleetController(self._setup.host, self._setup.port, directory) as self._fleet,
         ):
             admin = AdminClient(deployment.admin_config)
+            for change in gateway_changes.values():
+                admin.submit_change(change)
+            self._gateways = stack.enter_context(LocalGateways(list(gateway_changes)))
             self._fork_stores(deployment)
             self._start_campaign(admin)
             self._monitor_campaign(admin)
@@ -140,8 +154,11 @@ class CampaignRun:
             self._print_line(f"  {TOKEN_VARIABLE}={fleet.join_token} fedbandit fleet {fleet.host} {fleet.port}")
             for index in range(machine_count):
                 self._print_line(f"Joined {index + 1} of {machine_count}: {fleet.accept_launcher()}")
+        urls = tuple(config.url for config in self._gateways.configs) or deployment.admin_config.replica_urls
         configs = [
-            msgspec.structs.replace(config, min_download_interval_s=self._setup.min_download_interval_s)
+            msgspec.structs.replace(
+                config, replica_urls=urls, min_download_interval_s=self._setup.min_download_interval_s
+            )
             for config in deployment.store_configs.values()
         ]
         self._print_line(f"Forking {len(configs):,} store processes.")
@@ -232,11 +249,12 @@ class CampaignRun:
                 self._fleet.sleep_unless_failed(self._clock.to_real_s(min(next_sample_s, time_s) - now_s))
 
     def _measure_coordinator_pss(self) -> int:
-        """Return the bytes of the replicas' process trees and of this process."""
+        """Return the bytes of the replicas' and gateways' process trees and of this process."""
         total_bytes: int = psutil.Process().memory_full_info().pss
-        for index in set(range(self._setup.replica_count)) - {self._killed_index}:
+        pids = [*map(self._cluster.get_pid, set(range(self._setup.replica_count)) - {self._killed_index})]
+        for pid in (*pids, *map(self._gateways.get_pid, range(self._setup.gateway_count))):
             with contextlib.suppress(psutil.Error):
-                replica = psutil.Process(self._cluster.get_pid(index))
+                replica = psutil.Process(pid)
                 total_bytes += sum(item.memory_full_info().pss for item in (replica, *replica.children(recursive=True)))
         return total_bytes
 

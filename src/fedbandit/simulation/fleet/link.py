@@ -12,7 +12,13 @@ from contextlib import contextmanager
 from http import HTTPStatus
 from typing import cast
 
-from fedbandit.client.http.transport import HEARTBEAT_REPLY, HoldingTransport, Transport, TransportError
+from fedbandit.client.http.transport import (
+    HEARTBEAT_REPLY,
+    HedgingTransport,
+    HoldingTransport,
+    Transport,
+    TransportError,
+)
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.messages import VIEW_PATH
 from fedbandit.simulation.fleet.checkouts import CheckoutCursor
@@ -32,6 +38,7 @@ class SimulatedLink:
         self.failing_since_s: float | None = None
         """The time of the first failed request since the last delivered reply."""
         self._transport = cast(HoldingTransport, transport)  # With any other, the store must be configured to poll.
+        self._hedging_transport = transport if isinstance(transport, HedgingTransport) else None
         self._recorder = recorder
         self._plan = plan
         self._cursor = cursor
@@ -76,6 +83,10 @@ class SimulatedLink:
                 return reply if self.get_outage_end_s(self._clock.get_time_s()) is None else None
             self._wait_for_link(timeout_s, on_wait)
             return self._deliver_reply(VIEW_PATH, 0, *reply, on_wait)
+
+    def set_spare_urls(self, urls: list[str]) -> None:
+        if self._hedging_transport is not None:
+            self._hedging_transport.set_spare_urls(urls)
 
     def get_descriptor(self) -> int:
         return self._transport.get_descriptor()
