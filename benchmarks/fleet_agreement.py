@@ -67,8 +67,8 @@ def simulate_figures(workload: Workload, settings: Settings) -> list[float]:
     value_lost_percent = float(100 * result.regret.sum() / result.best_value.sum())
     return [
         *split_value_lost(value_lost_percent, result.curve_time_s.tolist(), result.curve_regret_per_store.tolist()),
-        result.statistics["uploads_per_store"],
-        result.statistics["shared_decision_percent"],
+        float(result.statistics["uploads_per_store"]),
+        float(result.statistics["shared_decision_percent"]),
     ]
 
 

@@ -19,6 +19,7 @@ from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.messages import Start
 from fedbandit.simulation.fleet.resources import measure_resources
 from fedbandit.simulation.scenarios import generate_workload
+from fedbandit.simulation.workload import Contexts
 
 START_S = 1_800_000_000.0
 CONFIG = StoreConfig(
@@ -50,7 +51,10 @@ def test_periods_follow_the_phases_offers_and_traffic_of_the_workload():
         time_s = period.start_s - START_S
         rates = workload.redemption_rate[np.searchsorted(workload.phase_start_s, time_s, "right") - 1, 4]
         active = np.flatnonzero((workload.offer_start_s <= time_s) & (time_s < workload.offer_end_s))
-        assert period.expected_values == {f"offer-{i}": float(rates[i]) * workload.offer_value[i] for i in active}
+        context = period.draw_context(random.Random(0))
+        values = {offer_id: period.get_rate_and_value(offer_id, context)[1] for offer_id in period.offer_indexes}
+        assert values == {f"offer-{i}": float(rates[i]) * workload.offer_value[i] for i in active}
+        assert context.best_value == max(values.values())
         multiplier = workload.traffic_profile[workload.time_zone[4], int(time_s % DAY_S // HOUR_S)]
         assert period.decisions_per_s == workload.peak_decisions_per_s[4] * multiplier
 
@@ -60,11 +64,12 @@ def test_offers_with_infinite_or_empty_dates_are_always_or_never_active():
     workload.offer_start_s[:4] = -np.inf, 50, np.inf, -9
     workload.offer_end_s[:4] = np.inf, 50, np.inf, -1
     for period in list_periods(workload, store_index=0):
-        assert {f"offer-{index}" for index in range(4)} & set(period.expected_values) == {"offer-0"}
+        assert {f"offer-{index}" for index in range(4)} & set(period.offer_indexes) == {"offer-0"}
 
 
 def test_checkouts_are_poisson():
-    period = dataclasses.replace(list_periods(campaign.generate_peak_workload(1, 0), 0)[0], decisions_per_s=10)
+    period = list_periods(campaign.generate_peak_workload(1, 0), 0)[0]
+    period.decisions_per_s = 10
     gaps_s = np.diff(list(generate_checkout_times(period, random.Random(0))))
     assert len(gaps_s) == pytest.approx(10 * HOUR_S, abs=4 * (10 * HOUR_S) ** 0.5)
     assert gaps_s.std() == pytest.approx(0.1, rel=0.03)
@@ -101,7 +106,8 @@ def test_store_passes_keys_and_reports_outcomes(redemption_delay_s, expected_win
             super().__init__(*arguments, clock=clock, **options)
             self.get_time_s = clock.get_time_s
 
-        def select_offer(self, customer_key):
+        def select_offer(self, customer_key, match_levels):
+            assert match_levels is None
             decision = super().select_offer(customer_key=customer_key)
             keys.append(customer_key)
             decision_times_s[decision.decision_id] = self.get_time_s()
@@ -128,6 +134,40 @@ def test_store_passes_keys_and_reports_outcomes(redemption_delay_s, expected_win
     assert len(outcomes) == (is_redeemed.sum() if redemption_delay_s else len(keys))
     assert np.median(delays_s) == pytest.approx(redemption_delay_s, rel=0.15)
     assert (delays_s.max() > expected_window_s) == (redemption_delay_s > 0)
+
+
+def test_store_passes_match_levels_and_loses_against_each_contexts_best_offer(tmp_path, monkeypatch):
+    """Only the second context has a key. Its rate of `offer-0` is 0.8 times 1.5, which counts as 1."""
+    calls, outcomes = [], []
+
+    class RecordingClient(StoreClient):
+        def select_offer(self, customer_key, match_levels):
+            calls.append((customer_key is not None, match_levels))
+            return super().select_offer(["offer-0"], customer_key, match_levels=match_levels)
+
+        def record_outcome(self, decision_id, redeemed):
+            outcomes.append(redeemed)
+            return super().record_outcome(decision_id, redeemed)
+
+    monkeypatch.setattr(store, "StoreClient", RecordingClient)
+    workload = campaign.generate_peak_workload(1, 0)
+    match, multiplier = np.zeros((2, workload.offer_count), int), np.ones((2, workload.offer_count), np.float32)
+    match[1, 0], match[0, 1], multiplier[:, 0], multiplier[:, 1] = 3, 2, (0.5, 1.5), (1.5, 0.5)
+    workload.redemption_rate[:], workload.offer_value[:] = 0.0, 2.0
+    workload.redemption_rate[..., :2] = 0.8, 0.6
+    workload = dataclasses.replace(workload, contexts=Contexts(match, np.zeros(2, int), np.arange(2), multiplier))
+    workload = campaign.plan_campaign("", workload, 1, time_scale=1_000).workload
+    (plan,) = campaign.build_store_plans(workload, [CONFIG], campaign.Conditions())
+    start_s = time.time()
+    start = Start(2_000, start_s, start_s, 1_000, campaign.build_catalogue(workload, start_s, campaign.Conditions()))
+    arguments = (create_shared_counters(1)[0], 0.0, os.getppid(), campaign.build_context_table(workload))
+    summary = store.SimulatedStore(plan, start, OfflineTransport(), *arguments).run_campaign(tmp_path).decisions
+
+    keyless_count, keyed_count = calls.count((False, {"offer-1": 2})), calls.count((True, {"offer-0": 3}))
+    assert keyless_count + keyed_count == len(calls) == pytest.approx(2 * keyed_count, rel=0.1)
+    assert summary.best_value == pytest.approx(2 * (0.9 * keyless_count + keyed_count))
+    assert sum(summary.regret_by_bucket) == pytest.approx(2 * (0.9 - 0.4) * keyless_count)
+    assert np.mean(np.array(outcomes)[[not has_key for has_key, _ in calls]]) == pytest.approx(0.4, abs=0.05)
 
 
 def test_threads_of_12000_stores_fit_the_default_process_limit(tmp_path, monkeypatch):

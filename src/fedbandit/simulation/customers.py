@@ -64,9 +64,9 @@ class StoreCustomers:
         self._seed = seed
         self._random_source = random.Random(f"customers {seed}")
 
-    def draw_customer(self, time_s: float) -> Customer:
-        """Return the customer of a checkout at `time_s` since the start of the campaign."""
-        if self._random_source.random() >= self._keyed_share:
+    def draw_customer(self, time_s: float, has_key: bool | None = None) -> Customer:
+        """Return the customer of a checkout at `time_s` since the campaign's start. `has_key` defaults to a draw."""
+        if not (self._random_source.random() < self._keyed_share if has_key is None else has_key):
             return Customer(None, 1.0)
         quantile = _STANDARD_NORMAL.cdf(self._random_source.gauss(VISIT_RATE_SD))
         rank = min(int(quantile * self._customer_count), self._customer_count - 1)

@@ -9,7 +9,7 @@ import numpy as np
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE, get_outcome_window_s
-from fedbandit.simulation.fleet.messages import StorePlan
+from fedbandit.simulation.fleet.messages import ContextTable, StorePlan
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import Workload
 
@@ -122,12 +122,12 @@ def plan_campaign(
     time_scale: float,
     outage_percent: tuple[float, float] | None = None,
 ) -> Campaign:
-    """Cut `workload` to the horizon, and add an outage of a third of the stores. Store processes have no contexts.
+    """Cut `workload` to the horizon, and add an outage of a third of the stores.
 
     Without `outage_percent`, a workload that already has such an outage keeps its own.
     """
     horizon_s = min(workload.duration_s, real_duration_s * time_scale)
-    workload = dataclasses.replace(workload, duration_s=horizon_s, contexts=None)
+    workload = dataclasses.replace(workload, duration_s=horizon_s)
     region_size = max(1, workload.store_count // 3)
     regional_outage = None if outage_percent else _find_regional_outage(workload, region_size)
     if regional_outage is None:
@@ -155,13 +155,24 @@ def build_catalogue(workload: Workload, start_s: float, conditions: Conditions) 
     return Catalogue(tuple(offers), start_s, start_s + workload.duration_s)
 
 
+def build_context_table(workload: Workload) -> ContextTable | None:
+    if (contexts := workload.contexts) is None:
+        return None
+    return ContextTable(
+        tuple(contexts.context_has_key.astype(bool).tolist()),
+        contexts.context_match.astype(np.uint8).tobytes(),
+        contexts.context_multiplier.astype("<f4").tobytes(),
+    )
+
+
 def build_store_plans(
     workload: Workload, configs: Sequence[StoreConfig], conditions: Conditions
 ) -> Iterator[StorePlan]:
     outages = [[(start_s, end_s) for start_s, end_s in workload.coordinator_outages.tolist()] for _ in configs]
     for index, start_s, end_s in workload.outages.tolist():
         outages[int(index)].append((start_s, end_s))
-    checkouts_per_day = workload.checkouts_per_day.tolist()
+    checkouts_per_day, contexts = workload.checkouts_per_day.tolist(), workload.contexts
+    keyed_share = conditions.keyed_share if contexts is None else float(contexts.context_has_key.mean())
     for index, config in enumerate(configs):
         traffic = workload.peak_decisions_per_s[index] * workload.traffic_profile[workload.time_zone[index]]
         yield StorePlan(
@@ -175,6 +186,6 @@ def build_store_plans(
             bandwidth_bytes_per_s=float(workload.bandwidth_kbit_s[index]) * 125,
             reply_loss=float(workload.reply_loss[index]),
             checkouts_per_day=checkouts_per_day[index],
-            keyed_share=conditions.keyed_share,
+            keyed_share=keyed_share,
             redemption_delay_s=conditions.redemption_delay_s,
         )

@@ -29,6 +29,7 @@ from fedbandit.simulation.fleet.counters import COUNTERS_DTYPE, Counters
 from fedbandit.simulation.fleet.history import StoreHistory
 from fedbandit.simulation.fleet.launcher import STORE_ENVIRONMENT
 from fedbandit.simulation.fleet.messages import (
+    ContextTable,
     Failure,
     LauncherMessage,
     Progress,
@@ -104,13 +105,13 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
                     return channel.peer_name
         raise FedbanditError(f"a launcher exited with code {exited[0].returncode} before it joined")
 
-    def assign_stores(self, plans: Sequence[StorePlan]) -> None:
+    def assign_stores(self, plans: Sequence[StorePlan], contexts: ContextTable | None) -> None:
         """Distribute `plans` round-robin to the launchers, which fork them in the background until `is_ready`."""
         self._listener.close()
         for index, machine in enumerate(self._machines):
             share = plans[index :: len(self._machines)]
             machine.store_count = len(share)
-            threading.Thread(target=self._send_plans, args=(machine, share), daemon=True).start()
+            threading.Thread(target=self._send_plans, args=(machine, share, contexts), daemon=True).start()
 
     def start_campaign(self, start: Start) -> None:
         for machine in self._machines:
@@ -139,10 +140,12 @@ class FleetController(contextlib.AbstractContextManager["FleetController"]):
     def get_histories(self) -> dict[str, StoreHistory]:
         return {history.store_id: history for machine in self._machines for history in machine.histories}
 
-    def _send_plans(self, machine: _Machine, plans: Sequence[StorePlan]) -> None:
+    def _send_plans(self, machine: _Machine, plans: Sequence[StorePlan], contexts: ContextTable | None) -> None:
         launcher_count = len(self._local_launchers) or 1
         try:
-            machine.channel.send_message(Share(format_version=3, store_count=len(plans), launcher_count=launcher_count))
+            machine.channel.send_message(
+                Share(format_version=4, store_count=len(plans), launcher_count=launcher_count, contexts=contexts)
+            )
             self._receive_update(machine)  # `Accepted`, or a failed capacity check.
             for plan in plans:
                 machine.channel.send_message(plan)

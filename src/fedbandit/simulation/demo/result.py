@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from fedbandit.simulation.demo.audit import CheckResult
 from fedbandit.simulation.demo.campaign import Conditions, Interval
-from fedbandit.simulation.demo.timeline import Sample
+from fedbandit.simulation.demo.timeline import Quantiles, Sample
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,10 @@ class DemoResult:
     max_lag_s: float
     max_call_duration_s: float
     """The longest call on the decision path, in real seconds, including its waits for a core."""
+    upload_duration_s: Quantiles
+    """From an increment's first request until its final answer."""
+    store_cpu_ms_per_s: float
+    """The mean over the store processes, per real second."""
     peak_pss_bytes: int
     workload_name: str
     log_backend: str

@@ -23,7 +23,14 @@ from fedbandit.server.deployment import PORTS_PER_REPLICA, ClusterOptions
 from fedbandit.server.local_cluster import LocalCluster, LocalGateways
 from fedbandit.simulation.cohort_audit import audit_cohorts, read_cohorts
 from fedbandit.simulation.demo.audit import Evidence, StoreEvidence
-from fedbandit.simulation.demo.campaign import Campaign, Conditions, Interval, build_catalogue, build_store_plans
+from fedbandit.simulation.demo.campaign import (
+    Campaign,
+    Conditions,
+    Interval,
+    build_catalogue,
+    build_context_table,
+    build_store_plans,
+)
 from fedbandit.simulation.demo.charts import format_duration
 from fedbandit.simulation.demo.controller import FleetController
 from fedbandit.simulation.demo.timeline import Sample, build_sample
@@ -162,7 +169,10 @@ class CampaignRun:
             for config in deployment.store_configs.values()
         ]
         self._print_line(f"Forking {len(configs):,} store processes.")
-        fleet.assign_stores(list(build_store_plans(self._campaign.workload, configs, self._setup.conditions)))
+        workload = self._campaign.workload
+        fleet.assign_stores(
+            list(build_store_plans(workload, configs, self._setup.conditions)), build_context_table(workload)
+        )
         while not fleet.is_ready:
             fleet.sleep_unless_failed(0.1)
 

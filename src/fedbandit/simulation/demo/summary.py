@@ -7,7 +7,7 @@ from fedbandit.simulation.demo.campaign import Campaign, Interval
 from fedbandit.simulation.demo.comparators import LearnerOutcome
 from fedbandit.simulation.demo.result import DemoResult, RegretCurve
 from fedbandit.simulation.demo.run import Setup
-from fedbandit.simulation.demo.timeline import Sample
+from fedbandit.simulation.demo.timeline import Sample, compute_quantiles
 from fedbandit.simulation.engine import summarize_regret
 from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, DecisionSummary, StoreHistory
 
@@ -80,6 +80,8 @@ def summarize_campaign(
         in_flight_count=sum(start_s < leader_outage.start_s < end_s for start_s, end_s in intervals),
         max_lag_s=max((sample.max_lag_s for sample in samples), default=0.0),
         max_call_duration_s=max(summary.max_call_duration_s for summary in decisions),
+        upload_duration_s=compute_quantiles(np.array([end_s - start_s for start_s, end_s in intervals])),
+        store_cpu_ms_per_s=1000 * float(np.mean([item.cpu_time_s for item in decisions])) / campaign.real_duration_s,
         peak_pss_bytes=max((sample.pss_bytes for sample in samples), default=0),
         workload_name=campaign.name,
         log_backend="etcd" if setup.replica_count > 1 else "embedded SQLite log",

@@ -34,7 +34,7 @@ class Sample:
         return self.fleet_pss_bytes + self.coordinator_pss_bytes
 
 
-def _compute_quantiles(values: FloatArray) -> Quantiles:
+def compute_quantiles(values: FloatArray) -> Quantiles:
     known = values[np.isfinite(values)]
     return Quantiles(*np.quantile(known, [0.5, 0.9, 1]).tolist()) if len(known) else Quantiles(0, 0, 0)
 
@@ -48,7 +48,7 @@ def build_sample(time_s: float, counters: Counters, launcher_pss_bytes: int, coo
         int(counters["decision_count"].sum()),
         int(counters["acknowledged_count"].sum()),
         int(counters["is_offline"].sum()),
-        _compute_quantiles(counters["view_age_s"]),
+        compute_quantiles(counters["view_age_s"]),
         float(counters["budget_fraction"].sum() / max(len(counters), 1)),
         float(counters["budget_fraction"].max(initial=0)),
         float(counters["lag_s"].max(initial=0)),

@@ -6,27 +6,78 @@ import math
 import random
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
+import numpy as np
+
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import HOUR_S, Clock
-from fedbandit.simulation.fleet.messages import Start, StorePlan
+from fedbandit.simulation.fleet.messages import ContextTable, Start, StorePlan
 
 MIN_WAIT_S = 0.03
 
 
-@dataclass(frozen=True)
+class Context(NamedTuple):
+    """What a checkout's customer adds to the store's rates."""
+
+    has_key: bool | None
+    """None without a table of contexts."""
+    match_levels: dict[str, int] | None
+    multipliers: Sequence[float] | None
+    """By the offer's index in the catalogue."""
+    best_value: float
+
+
 class Period:
     """An interval of campaign time in which the traffic, the active offers and their rates are constant."""
 
-    start_s: float
-    end_s: float
-    decisions_per_s: float
-    redemption_rates: dict[str, float]
-    expected_values: dict[str, float]
+    def __init__(
+        self,
+        start_s: float,
+        end_s: float,
+        decisions_per_s: float,
+        offers: Sequence[Offer],
+        rates: Sequence[float],
+        contexts: ContextTable | None,
+    ) -> None:
+        """`offers` and `rates` follow the catalogue."""
+        self.start_s, self.end_s, self.decisions_per_s = start_s, end_s, decisions_per_s
+        self._offers, self._rates, self._contexts = offers, rates, contexts
+        self.offer_indexes = {offer.offer_id: index for index, offer in enumerate(offers) if offer.is_active(start_s)}
+        indexes = list(self.offer_indexes.values())
+        if contexts is None:
+            best_value = max((rates[index] * offers[index].value for index in indexes), default=0.0)
+            self._mean_context = Context(None, None, None, best_value)
+        else:
+            multipliers = np.frombuffer(contexts.multipliers, "<f4").reshape(-1, len(offers))[:, indexes]
+            values = np.minimum(multipliers * np.take(rates, indexes), 1) * [offers[index].value for index in indexes]
+            self._best_values = values.max(axis=1, initial=0.0)
+
+    def draw_context(self, random_source: random.Random) -> Context:
+        if (contexts := self._contexts) is None:
+            return self._mean_context
+        row, offer_count = random_source.randrange(len(contexts.has_keys)), len(self._offers)
+        levels = contexts.match_levels[row * offer_count : (row + 1) * offer_count]
+        return Context(
+            contexts.has_keys[row],
+            {offer_id: level for offer_id, index in self.offer_indexes.items() if (level := levels[index])},
+            struct.unpack_from(f"<{offer_count}f", contexts.multipliers, 4 * row * offer_count),
+            float(self._best_values[row]),
+        )
+
+    def get_rate_and_value(self, offer_id: str, context: Context) -> tuple[float, float]:
+        """Return the redemption rate and the expected value, which are 0 if the offer is not active."""
+        if (index := self.offer_indexes.get(offer_id)) is None:
+            return 0.0, 0.0
+        rate = self._rates[index]
+        if context.multipliers is not None:
+            rate = min(1.0, rate * context.multipliers[index])
+        return rate, rate * self._offers[index].value
 
 
-def generate_periods(plan: StorePlan, start: Start) -> Iterator[Period]:
+def generate_periods(plan: StorePlan, start: Start, contexts: ContextTable | None = None) -> Iterator[Period]:
     offers, end_s = start.catalogue.offers, start.start_s + start.duration_s
     hour_starts_s = [start.start_s + hour * HOUR_S for hour in range(math.ceil(start.duration_s / HOUR_S))]
     phase_starts_s = [start.start_s + offset_s for offset_s in plan.phase_start_s]
@@ -39,16 +90,10 @@ def generate_periods(plan: StorePlan, start: Start) -> Iterator[Period]:
         hour = bisect.bisect(hour_starts_s, period_start_s) - 1
         phase = bisect.bisect(phase_starts_s, period_start_s) - 1
         rates = rate_row.unpack_from(plan.redemption_rates, phase * rate_row.size)
-        active = [(offer, rate) for offer, rate in zip(offers, rates, strict=True) if offer.is_active(period_start_s)]
-        decisions_per_s = plan.hourly_decisions_per_s[hour % len(plan.hourly_decisions_per_s)]
-        if active and decisions_per_s > 0:
-            yield Period(
-                period_start_s,
-                period_end_s,
-                decisions_per_s,
-                {offer.offer_id: rate for offer, rate in active},
-                {offer.offer_id: rate * offer.value for offer, rate in active},
-            )
+        if (decisions_per_s := plan.hourly_decisions_per_s[hour % len(plan.hourly_decisions_per_s)]) > 0:
+            period = Period(period_start_s, period_end_s, decisions_per_s, offers, rates, contexts)
+            if period.offer_indexes:
+                yield period
 
 
 def generate_checkout_times(period: Period, random_source: random.Random) -> Iterator[float]:

@@ -45,6 +45,8 @@ class DecisionSummary(msgspec.Struct, array_like=True):
     max_call_duration_s: float = 0.0
     """In real seconds, including the waits for a core."""
     shared_decision_count: int = 0
+    cpu_time_s: float = 0.0
+    """Of the whole process, from the start of the campaign until its end."""
 
 
 class StoreHistory(msgspec.Struct, array_like=True):

@@ -61,6 +61,7 @@ class Launcher:
         self._channel = channel
         self._directory = directory
         self._store_count = store_count = share.store_count
+        self._contexts = share.contexts
         self._pid = os.getpid()
         # A store serves the checkouts that are due in batches, or waking up would take most of the machine.
         core_count = count_available_cores() / share.launcher_count
@@ -116,6 +117,7 @@ class Launcher:
                     self._counters[index],
                     self._batch_interval_s,
                     self._pid,
+                    self._contexts,
                 )
                 history = store.run_campaign(self._directory / str(index))
                 self._get_history_path(index).write_bytes(encode_message(history))

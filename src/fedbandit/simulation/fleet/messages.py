@@ -13,11 +13,22 @@ from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.simulation.fleet.history import StoreHistory
 
 
+class ContextTable(msgspec.Struct, frozen=True):
+    """A workload's contexts. The arrays are by context and then by the offer's index in the catalogue."""
+
+    has_keys: tuple[bool, ...]
+    match_levels: bytes
+    multipliers: bytes
+    """Little-endian float32."""
+
+
 class Share(msgspec.Struct, frozen=True):
-    format_version: Literal[3]
+    format_version: Literal[4]
     store_count: int
     launcher_count: int
     """How many launchers share this machine's cores."""
+    contexts: ContextTable | None = None
+    """It arrives before the forks, so that the stores share its memory."""
 
 
 class StorePlan(msgspec.Struct, frozen=True):

@@ -21,6 +21,7 @@ from fedbandit.protocol.view import ViewVersion
 from fedbandit.simulation.customers import StoreCustomers, draw_redemption_delay_s
 from fedbandit.simulation.fleet.checkouts import (
     CheckoutCursor,
+    Context,
     Period,
     StoreClock,
     generate_checkout_times,
@@ -28,7 +29,7 @@ from fedbandit.simulation.fleet.checkouts import (
 )
 from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, StoreHistory
 from fedbandit.simulation.fleet.link import SimulatedLink
-from fedbandit.simulation.fleet.messages import Start, StorePlan
+from fedbandit.simulation.fleet.messages import ContextTable, Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
 from fedbandit.simulation.fleet.stall_meter import StallMeter
 
@@ -69,9 +70,11 @@ class SimulatedStore:
         counters: np.void,
         batch_interval_s: float,
         parent_pid: int,
+        contexts: ContextTable | None = None,
     ) -> None:
         self._plan = plan
         self._start = start
+        self._contexts = contexts
         self._counters = counters
         self._batch_interval_s = batch_interval_s
         self._parent_pid = parent_pid
@@ -124,29 +127,34 @@ class SimulatedStore:
 
     def _generate_events(self) -> Iterator[float]:
         """See `CheckoutCursor.start_events`."""
-        for period in generate_periods(self._plan, self._start):
+        yield self._start.start_s
+        start_cpu_time_s = time.process_time()
+        for period in generate_periods(self._plan, self._start, self._contexts):
             yield from self._generate_checkouts(period)
         self._summary.end_lag_s = self._clock.to_real_s(max(self._clock.get_time_s() - self._end_s, 0))
         yield from self._generate_redemptions(self._end_s)
         yield self._end_s
+        self._summary.cpu_time_s = time.process_time() - start_cpu_time_s
 
     def _generate_checkouts(self, period: Period) -> Iterator[float]:
-        best_value = max(period.expected_values.values())
         for time_s in generate_checkout_times(period, self._random_source):
             if self._delayed_redemptions:
                 yield from self._generate_redemptions(time_s)
             yield time_s
-            regret = best_value - self._serve_checkout(period, time_s)
+            context = period.draw_context(self._random_source)
+            regret = context.best_value - self._serve_checkout(period, context, time_s)
             bucket = int((time_s - self._start.start_s) / self._start.duration_s * REGRET_BUCKET_COUNT)
             self._summary.regret_by_bucket[min(bucket, REGRET_BUCKET_COUNT - 1)] += regret
-            self._summary.best_value += best_value
+            self._summary.best_value += context.best_value
 
-    def _serve_checkout(self, period: Period, time_s: float) -> float:
-        """Return the expected value of the offer shown to the mean customer, which is 0 if the offer is not active."""
+    def _serve_checkout(self, period: Period, context: Context, time_s: float) -> float:
+        """Return the expected value of the offer shown, to the mean customer of `context`."""
         summary = self._summary
         summary.checkout_count += 1
-        customer = self._customers.draw_customer(time_s - self._start.start_s)
-        decision = self._stall_meter.run_call(self._client.select_offer, customer_key=customer.key)
+        customer = self._customers.draw_customer(time_s - self._start.start_s, context.has_key)
+        decision = self._stall_meter.run_call(
+            self._client.select_offer, customer_key=customer.key, match_levels=context.match_levels
+        )
         if decision.decision_id is None or decision.offer_id is None:
             return 0.0
         summary.decision_count += 1
@@ -158,9 +166,9 @@ class SimulatedStore:
             if decision.view_version is not None:
                 min_age_s = time_s - failing_since_s - AGE_TOLERANCE_S
                 summary.understated_age_count += decision.view_age_s is None or decision.view_age_s < min_age_s
-        rate = customer.rate_factor * period.redemption_rates.get(decision.offer_id, 0.0)
-        self._report_outcome(decision.decision_id, self._random_source.random() < rate, time_s)
-        return period.expected_values.get(decision.offer_id, 0.0)
+        rate, expected_value = period.get_rate_and_value(decision.offer_id, context)
+        self._report_outcome(decision.decision_id, self._random_source.random() < rate * customer.rate_factor, time_s)
+        return expected_value
 
     def _report_outcome(self, decision_id: str, is_redeemed: bool, time_s: float) -> None:
         if not self._plan.redemption_delay_s:
