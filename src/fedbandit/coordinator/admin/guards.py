@@ -29,6 +29,7 @@ from fedbandit.server.http import BASIC_CHALLENGE, CONTINUE_STATUS, HttpRequest,
 from fedbandit.server.routes import Route
 
 PAGE_QUORUM_TIMEOUT_S = 3.0
+PROBE_QUORUM_TIMEOUT_S = 1.0
 MAX_PUBLIC_FORM_BYTES = 8_192
 
 FormHandler = Callable[[Coordinator, HttpRequest, Form], Awaitable[Response]]
@@ -48,6 +49,9 @@ def guard_api(handler: RouteHandler, permission: Permission, *, needs_quorum: bo
     async def handle_request(coordinator: Coordinator, request: HttpRequest) -> Response:
         if permission is not Permission.PUBLIC:
             _check_state(coordinator)
+            is_admin_token = request.token_hash == coordinator.state.admin_token_hash
+            if not (needs_quorum or is_admin_token or permission is Permission.METRICS):
+                await _confirm_state(coordinator, PROBE_QUORUM_TIMEOUT_S)  # A user may have just been added or removed.
             check_permission(find_principal(coordinator.state, request.token_hash), permission)
             if request.body is None:
                 return Response(CONTINUE_STATUS)

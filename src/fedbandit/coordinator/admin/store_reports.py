@@ -101,6 +101,11 @@ async def iterate_store_records(state: CoordinatorState, query: StoresQuery) -> 
         yield [_build_store_record(state, account) for account in accounts]
 
 
+async def count_stores(state: CoordinatorState, condition: Condition) -> int:
+    state = _capture_state(state)
+    return sum([len(_filter_accounts(state, accounts, condition)) async for accounts in _iterate_accounts(state)])
+
+
 def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition: Condition) -> list[Account]:
     if condition == "missing-increments":
         return [account for account in accounts if account.missing_count]
