@@ -149,6 +149,7 @@ def list_store_changes(chain: Chain) -> Iterator[tuple[str, changes.Change]]:
     yield "add a user", changes.AddUser("maria", "editor", b"u" * 32)
     yield "remove a user", changes.RemoveUser("maria")
     yield "add a gateway", changes.SetGateway("gateway-1", Gateway("https://gateway.invalid", TOKEN_HASH))
+    yield "finalize an upgrade", changes.FinalizeUpgrade(5)
     yield "set the stores' URLs", changes.SetStoreUrls(("https://gateway.invalid",))
     yield "set the aggregator", changes.SetAggregator(None, "ab" * 32, is_forced=True)
 

@@ -26,8 +26,9 @@ STORES = {"001": "city", "002": "city", "003": "rural"}
 
 
 class Chain:
-    def __init__(self, directory, replica_count, offers=OFFERS, stores=STORES):
+    def __init__(self, directory, replica_count, offers=OFFERS, stores=STORES, **cluster_options):
         options = DeploymentOptions(
+            **cluster_options,
             replica_count=replica_count,
             worker_count=1,
             catalogue=Catalogue(offers),

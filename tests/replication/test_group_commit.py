@@ -19,6 +19,8 @@ class ListMachine:
     def __init__(self):
         self.commands = []
 
+    cluster_version = FORMAT_VERSION
+
     def apply_batch(self, position, encoded_commands, format_version):
         self.commands += msgspec.msgpack.decode(encoded_commands)
 

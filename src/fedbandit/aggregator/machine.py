@@ -16,7 +16,8 @@ from msgspec.structs import replace
 
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.sequence_ranges import SequenceRanges, merge_ranges
-from fedbandit.replication.state_machine import check_format_version
+from fedbandit.replication.commands import CommandDecoder
+from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION, check_format_version
 
 FORMAT_VERSION = 3
 READABLE_VERSIONS = (2, 3)
@@ -60,8 +61,12 @@ class DeletedBatches(msgspec.Struct, array_like=True, tag=2):
         return self.sequences.get(store_id, ((0, self.watermarks[store_id].sequence),))
 
 
+_COMMAND_DECODER = CommandDecoder(list[StoreBatch])
+
+
 class AggregatorMachine:
     credentials: Credentials
+    cluster_version = FIRST_CLUSTER_VERSION
 
     def __init__(self, credentials: Credentials | None = None) -> None:
         """Without `credentials`, the machine is unusable until `restore_state`."""
@@ -88,7 +93,7 @@ class AggregatorMachine:
         return {store_id: self._deleted.get_sequences(store_id) for store_id in store_ids}
 
     def apply_batch(self, position: int, encoded_commands: bytes, format_version: int) -> None:
-        for batch in decode_message(encoded_commands, list[StoreBatch]):
+        for batch in _COMMAND_DECODER.decode_batch(encoded_commands, format_version):
             if batch.number == self.batch_count + 1:
                 self._add_batch(batch)
 

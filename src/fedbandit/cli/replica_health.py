@@ -21,7 +21,7 @@ wait_option = click.option(
 
 
 def print_replicas(reports: Sequence[ReplicaReport]) -> None:
-    titles = ("replica", "name", "state", "position", "certificate expires", "detail")
+    titles = ("replica", "name", "state", "position", "version", "certificate expires", "detail")
     print_table(titles, map(_format_replica, reports))
 
 
@@ -32,7 +32,8 @@ def exit_if_degraded(reports: Sequence[ReplicaReport]) -> None:
 
 def _format_replica(report: ReplicaReport) -> list[object]:
     if (status := report.status) is None:
-        return [report.url, None, "waiting" if report.is_running else "down", None, None, report.error]
+        return [report.url, None, "waiting" if report.is_running else "down", None, None, None, report.error]
     state = "unavailable" if not status.is_available else "leader" if status.is_leader else "follower"
     detail = "" if status.is_available else status.detail
-    return [report.url, status.name, state, status.position, format_minute(status.certificate_expiry_s), detail]
+    expiry = format_minute(status.certificate_expiry_s)
+    return [report.url, status.name, state, status.position, status.version, expiry, detail]

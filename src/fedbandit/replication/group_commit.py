@@ -16,7 +16,7 @@ import msgspec
 
 from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, Log, LogUnavailableError, Snapshot
-from fedbandit.replication.state_machine import FORMAT_VERSION, MachineT, Record, ReplicatedState, encode_record
+from fedbandit.replication.state_machine import MachineT, Record, ReplicatedState, encode_record
 
 logger = logging.getLogger(__name__)
 
@@ -188,10 +188,10 @@ class GroupCommit(Generic[MachineT]):
         """Return True if the batch was applied, and False if a snapshot hid its outcome."""
         payloads = [batch[start : start + FRAGMENT_BYTES] for start in range(0, len(batch), FRAGMENT_BYTES)]
         while True:
-            nonce = os.urandom(8)
+            nonce, version = os.urandom(8), self.replicated.machine.cluster_version
             for index, payload in enumerate(payloads):
                 position = self.replicated.position
-                record = Record(FORMAT_VERSION, self._replica_name, nonce, position, index, len(payloads), payload)
+                record = Record(version, self._replica_name, nonce, position, index, len(payloads), payload)
                 took_effect = await self._commit_record(record)
                 if took_effect is None:
                     return False
@@ -255,7 +255,8 @@ class GroupCommit(Generic[MachineT]):
 
     async def _advance_position(self) -> None:
         """Append a record that cannot take effect, because a snapshot replaces only one at an earlier position."""
-        encoded = encode_record(Record(FORMAT_VERSION, self._replica_name, b"", -1, 0, 1, b""))
+        version = self.replicated.machine.cluster_version
+        encoded = encode_record(Record(version, self._replica_name, b"", -1, 0, 1, b""))
         with contextlib.suppress(TimeoutError):
             await self._reach_position(lambda: self.log.append(encoded))
 

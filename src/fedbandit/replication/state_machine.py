@@ -12,17 +12,24 @@ import msgspec
 
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.version import VERSION
 from fedbandit.replication.log import Entry, Snapshot
 
 FORMAT_VERSION = 5
-READABLE_VERSIONS = (2, 3, 4, 5)
-"""They differ only in the commands, whose new fields a replica of an earlier version would ignore."""
+"""The highest cluster version of this release. Formats differ only in the commands and in the machine's state."""
+FIRST_CLUSTER_VERSION = 5
+"""A cluster of an earlier format has this version from its first start with this release."""
+READABLE_VERSIONS = range(2, FORMAT_VERSION + 1)
 
 _LENGTH_BYTES = 4
 
 
 class StateMachine(Protocol):
     """Deterministic and without I/O."""
+
+    @property
+    def cluster_version(self) -> int:
+        """The format of new records and snapshots. Every replica must be able to read it."""
 
     def apply_batch(self, position: int, encoded_commands: bytes, format_version: int) -> None:
         """Apply a MessagePack array of commands from a record of `format_version`.
@@ -85,6 +92,11 @@ def encode_record(record: Record) -> bytes:
 def check_format_version(encoded: bytes | memoryview, readable: Sequence[int], description: str) -> int:
     """Return the format version, which is the first element of an encoded array."""
     version = decode_message(encoded, _Versioned).format_version
+    if version > max(readable):
+        raise ProtocolError(
+            f"{description} has format version {version}, but version {VERSION} reads only up to {max(readable)}; "
+            "a newer release wrote it, so install that release"
+        )
     if version not in readable:
         versions = " and ".join(map(str, readable))
         raise ProtocolError(f"{description} has format version {version}, but this release reads only {versions}")
@@ -110,7 +122,7 @@ class ReplicatedState(Generic[MachineT]):
 
     def capture_state(self) -> Iterator[bytes]:
         """Return an iterator over chunks whose concatenation is the state of a snapshot at `position`."""
-        header = encode_message(_Header(FORMAT_VERSION, self._proposers, self._position_offset))
+        header = encode_message(_Header(self.machine.cluster_version, self._proposers, self._position_offset))
         return _frame_parts(header, self.machine.capture_state())
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
@@ -147,7 +159,13 @@ def encode_continuation(items: Sequence[Snapshot | Entry]) -> bytes:
     assert isinstance(snapshot, Snapshot)
     header, parts = _split_snapshot(snapshot)
     last_entries = tuple((each.position, each.record) for each in entries if isinstance(each, Entry))
-    header = _Header(FORMAT_VERSION, header.proposers, header.position_offset, last_entries, items[-1].position)
+    header = _Header(
+        max(header.format_version, FIRST_CLUSTER_VERSION),
+        header.proposers,
+        header.position_offset,
+        last_entries,
+        items[-1].position,
+    )
     return b"".join(_frame_parts(encode_message(header), map(bytes, parts)))
 
 

@@ -56,7 +56,7 @@ class _LocalServers(Generic[ConfigT]):
     ) -> None:
         self.config_paths = list(config_paths)
         self.configs: list[ConfigT] = [load_config(path) for path in config_paths]
-        self._command = command
+        self.command = command
         self._cpu_sets = cpu_sets
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         # The kernel signals a child when the thread that started it exits, so one thread starts them all.
@@ -156,7 +156,7 @@ class _LocalServers(Generic[ConfigT]):
             os.sched_setaffinity(0, self._cpu_sets[index])  # Applies to this thread, whose children inherit it.
         with self._get_log_path(index).open("ab") as log_file:
             return start_process(
-                [*self._command, str(self.config_paths[index])],
+                [*self.command, str(self.config_paths[index])],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -6,6 +6,7 @@ import msgspec
 
 from fedbandit.protocol.version import VERSION
 from fedbandit.replication.certificates import read_validity
+from fedbandit.replication.state_machine import FORMAT_VERSION
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.routes import RouteContext
 
@@ -43,6 +44,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     version: str | None = None
     """Null before version 0.4."""
     gateways: tuple[GatewayLinks, ...] = ()
+    max_cluster_version: int = 0
 
 
 class StatusReporter:
@@ -65,4 +67,5 @@ class StatusReporter:
             certificate_expiry_s=self._certificate_expiry_s,
             clock_s=self._clock.get_time_s(),
             version=VERSION,
+            max_cluster_version=FORMAT_VERSION,
         )

@@ -55,6 +55,8 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     _print_chain(chain, available_urls[0])
     _print_time_warnings(chain.time_s - now_s, reports)
     _print_budget_warning(chain)
+    if any(each.status and each.status.max_cluster_version > chain.cluster_version for each in reports):
+        click.echo("Once every replica and gateway runs the new release, run `fedbandit upgrade finalize`.")
     _print_restore_warnings(chain)
     for replica in (report.status for report in reports):
         if replica is not None and replica.settings_error:
@@ -72,6 +74,7 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
 
 def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
     stores, budget, estimates_time_s = chain.stores, chain.stores.budget, chain.estimates_time_s
+    versions = ", ".join(f"{version}: {count:,}" for version, count in stores.counts_by_version.items())
     lines = {
         "Logged time": f"{format_minute(chain.time_s)}, epoch {chain.epoch}",
         "Offers": f"{chain.active_offer_count:,} of {chain.offer_count:,} active",
@@ -88,6 +91,7 @@ def _print_chain(chain: schema.ChainStatus, replica_url: str) -> None:
         "Stores": f"{stores.enrolled_count:,} enrolled, {stores.revoked_count:,} revoked, "
         f"{stores.excluded_count:,} excluded",
         "Last contact": _format_counts(stores.counts_by_last_contact),
+        "Versions": f"cluster {chain.cluster_version}; stores {versions or 'unknown'}",
         "Outdated": f"{stores.outdated_catalogue_count:,} stores have not confirmed the current offers",
         "Budget": (f"{format_budget(chain.default_budget)} for new stores; " if chain.default_budget else "")
         + f"{stores.counts_by_condition['budget-differs']:,} stores' own differs from the coordinator's, "

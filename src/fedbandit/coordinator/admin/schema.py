@@ -76,6 +76,8 @@ class StoreSummary(Body, frozen=True):
     budget: BudgetSummary
     missing_increment_count: int = 0
     """The sum of the stores' `missing_count`."""
+    counts_by_version: dict[str, int] = {}
+    """The 20 most common versions that stores have reported."""
 
 
 class ChainStatus(Body, frozen=True):
@@ -106,6 +108,7 @@ class ChainStatus(Body, frozen=True):
     """Masked increments that an earlier epoch acknowledged, and whose batches the aggregator has lost."""
     default_budget: Budget | None = None
     """That of new stores."""
+    cluster_version: int = 0
 
 
 class StoreRecord(Body, frozen=True):

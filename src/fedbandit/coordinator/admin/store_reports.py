@@ -6,6 +6,7 @@ stores, so that it delays no store's request by more than about a millisecond at
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import AsyncIterator
 
 import numpy as np
@@ -28,6 +29,7 @@ from fedbandit.coordinator.state.default_budget import get_default_budget
 from fedbandit.protocol.clock import DAY_S
 
 STORES_PER_STEP = 500
+MAX_LISTED_VERSION_COUNT = 20
 CONTACT_AGE_LIMITS_S = {"under_30m": 1_800, "30m_to_2h": 7_200, "2h_to_24h": 86_400, "over_24h": math.inf}
 """A settled view is downloaded about every ten minutes, so a connected store is in the first range."""
 NEVER_CONTACTED = "never"
@@ -151,6 +153,7 @@ async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) 
         estimated_offer_count=len(active_ids.intersection(state.results.estimated_offer_ids)),
         uncounted_resend_count=state.aggregation.uncounted_resend_count,
         default_budget=get_default_budget(state),
+        cluster_version=state.cluster_version,
         stores=await _summarize_stores(state),
     )
 
@@ -183,6 +186,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
     time_ms = state.time_ms
     valid_count = excluded_count = current_count = silent_count = previous_token_count = holdout_count = 0
     unconfirmed_count, other_budget_count, missing_counts = 0, 0, []
+    version_counts = Counter[str]()
     async for batch in _iterate_accounts(state):
         accounts = [account for account in batch if account.token_hash is not None]
         contacts = list(filter(None, map(state.contacts.get, [account.store_id for account in accounts])))
@@ -196,6 +200,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         current_count += sum(map(state.has_current_catalogue, accounts))
         silent_count += sum([_is_silent(state, account) for account in accounts])
         age_counts += count_in_ranges([time_ms - contact.time_ms for contact in contacts], age_limits_ms)
+        version_counts.update([contact.client_version for contact in contacts if contact.client_version])
         budget.add_accounts(accounts)
     contact_counts = [*age_counts.tolist(), valid_count - int(age_counts.sum())]
     outdated_count, budget_summary = valid_count - current_count, budget.build_summary()
@@ -204,6 +209,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         revoked_count=len(state.accounts) - valid_count,
         excluded_count=excluded_count,
         outdated_catalogue_count=outdated_count,
+        counts_by_version=dict(version_counts.most_common(MAX_LISTED_VERSION_COUNT)),
         counts_by_condition={
             "silent": silent_count,
             "outdated": outdated_count,

@@ -15,6 +15,7 @@ from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S, MIN_OFFER_VALUE, MIN_PERIOD_LIMIT
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.replication.state_machine import FORMAT_VERSION
 
 _CONFLICT = Refusal(RefusalCode.CONFLICT, "a change or a restore since base_position conflicts with this change")
 
@@ -32,6 +33,7 @@ def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
 
 def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
     """Raise `InputError` for a change that must not enter the log, although an older log may hold it."""
+    _check_cluster_version(state, change)
     _check_sizes(state, change)
     _check_minima(change)
     if isinstance(change, changes.UpsertOffers):
@@ -81,6 +83,16 @@ def check_store_count(store_count: int) -> None:
         raise InputError(
             f"the change would make {store_count:,} stores, and the limit is {limits.MAX_ENROLLED_STORE_COUNT:,}"
         )
+
+
+def _check_cluster_version(state: CoordinatorState, change: changes.Change) -> None:
+    if (version := change.get_min_cluster_version()) > state.cluster_version:
+        raise InputError(
+            f"this change needs cluster version {version}, and the cluster has {state.cluster_version}; upgrade every "
+            "replica and gateway, and run `fedbandit upgrade finalize`"
+        )
+    if isinstance(change, changes.FinalizeUpgrade) and change.cluster_version > FORMAT_VERSION:
+        raise InputError(f"cluster_version is {change.cluster_version}, and this replica supports {FORMAT_VERSION}")
 
 
 def _check_sizes(state: CoordinatorState, change: changes.Change) -> None:

@@ -14,6 +14,7 @@ from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_STORE_COUNT, Count, D
 from fedbandit.protocol.own_budget import RenewalMilliseconds
 from fedbandit.protocol.store_config import HexKey
 from fedbandit.replication.configuration import Name
+from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION
 
 
 class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -27,7 +28,9 @@ class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 
 
 class OperatorChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    pass
+    def get_min_cluster_version(self) -> int:
+        """A change or a field that a later release adds overrides this, so that it waits for the finalization."""
+        return FIRST_CLUSTER_VERSION
 
 
 class UpsertStores(OperatorChange, frozen=True, tag="upsert_stores"):
@@ -149,6 +152,12 @@ class SetStoreUrls(OperatorChange, frozen=True, tag="set_store_urls"):
     urls: StoreUrls
 
 
+class FinalizeUpgrade(OperatorChange, frozen=True, tag="finalize_upgrade"):
+    """Raises the cluster version. A replica whose release does not support it stops."""
+
+    cluster_version: Count
+
+
 class AddUser(OperatorChange, frozen=True, tag="add_user"):
     """`token_hash` is the SHA-256 of a long random token."""
 
@@ -180,6 +189,7 @@ Change = (
     | SetAggregator
     | SetDefaultBudget
     | SetTime
+    | FinalizeUpgrade
     | AddUser
     | RemoveUser
     | SetGateway

@@ -58,6 +58,7 @@ class Plan:
     """Only those that change."""
     gateways: dict[str, Gateway] | None = None
     store_urls: tuple[str, ...] | None = None
+    cluster_version: int | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
@@ -144,6 +145,8 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.aggregation.set_aggregator_keys(plan.aggregator_keys)
     if plan.gateways is not None:
         state.gateways = plan.gateways
+    if plan.cluster_version is not None:
+        state.raise_cluster_version(plan.cluster_version)
     if plan.store_urls is not None:
         state.store_urls = plan.store_urls
     if plan.default_budget is not None:
@@ -256,6 +259,9 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             return _plan_aggregator(state, change)
         case changes.SetGateway():
             return _plan_gateway(state, change)
+        case changes.FinalizeUpgrade():
+            version = max(state.cluster_version, change.cluster_version)
+            return Plan(_count_changes([(state.cluster_version, version)]), cluster_version=version)
         case changes.SetStoreUrls():
             return Plan(_count_changes([(state.store_urls, change.urls)]), store_urls=change.urls)
         case changes.SetDefaultBudget():

@@ -84,6 +84,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         audit_trail=state.audit_trail,
         gateways=state.gateways,
         store_urls=state.store_urls,
+        cluster_version=state.cluster_version,
     )
 
 
@@ -233,6 +234,7 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
         accounts.append(replace(account, **fields))
     holdout_offer_ids = settings.holdout_offer_ids if has_other_holdout else None
     keys = settings.aggregator_keys or None
+    state.raise_cluster_version(settings.cluster_version)
     state.gateways, state.store_urls = settings.gateways, settings.store_urls
     write_plan(
         state, Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, keys, settings.default_budget)

@@ -120,6 +120,7 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
             for name in late.gateways | current.gateways
             if (gateway := copies[_find_newer_index(copies, name, "gateway")].gateways.get(name)) is not None
         },
+        cluster_version=max(each.cluster_version for each in copies),
         store_urls=select_copy("store_urls").store_urls,
     )
 
@@ -250,6 +251,8 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             yield "default_budget", [_CHAIN_ID]
         case changes.AddUser() | changes.RemoveUser():
             pass  # Each `UserRecord` has its own position.
+        case changes.FinalizeUpgrade():
+            pass  # The highest version wins.
         case changes.SetTime():
             pass  # Logged time is no setting.
         case _:

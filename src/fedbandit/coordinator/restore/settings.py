@@ -13,6 +13,7 @@ from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.users.records import UserRecord
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.view import ViewVersion
+from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION
 
 SETTINGS_PATH = "/admin/v2/settings"
 
@@ -56,6 +57,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     audit_trail: AuditTrail = ()
     gateways: dict[str, Gateway] = {}
     store_urls: tuple[str, ...] = ()
+    cluster_version: int = FIRST_CLUSTER_VERSION
 
     @property
     def last_change(self) -> ChangePosition:

@@ -25,10 +25,13 @@ from fedbandit.coordinator.users.records import Session, UserRecord
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
 from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.sequence_ranges import SequenceRanges
+from fedbandit.protocol.version import VERSION
 from fedbandit.protocol.view import CHECKSUM_MODULUS, Checksum, Section, TotalsRow, ViewVersion, compute_checksum
+from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION, FORMAT_VERSION
 
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 MAX_SEQUENCE_BOUND = 2**30
@@ -255,6 +258,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     An increment of a store with customer keys counts as its share of `max_increment_count`.
     """
 
+    cluster_version: int = FIRST_CLUSTER_VERSION
+    """The format that every replica writes. It only rises."""
+
     gateways: dict[str, Gateway] = {}
     """By name. A change replaces the dictionary."""
     store_urls: tuple[str, ...] = ()
@@ -361,6 +367,15 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         if (tag := self.get_catalogue_tag(account.store_id)) is None:
             return contact.catalogue_revision == self.catalogue_revision
         return tag == self.get_store_catalogue(account).tag
+
+    def raise_cluster_version(self, version: int) -> None:
+        """Stop a replica that could not read the records that follow."""
+        if version > FORMAT_VERSION:
+            raise ProtocolError(
+                f"the upgrade to cluster version {version} was finalized, but version {VERSION} supports only up to "
+                f"{FORMAT_VERSION}; install the release that the other replicas run"
+            )
+        self.cluster_version = max(self.cluster_version, version)
 
     def list_store_urls(self) -> tuple[str, ...]:
         """Return the URLs that stores learn from their views."""

@@ -35,6 +35,7 @@ def create_state(
         keeps_store_history=True,
         results=Results(until_ms=to_milliseconds(time_s)),
         log_format_version=FORMAT_VERSION,
+        cluster_version=FORMAT_VERSION,
     )
     apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s, catalogue.limits_offers))
     check_store_count(len(enrolments))
@@ -49,7 +50,7 @@ def start_epoch(state: CoordinatorState, *, unix_time_s: float) -> Recovery:
 
     The epoch is at least `unix_time_s`, so that two restores of one backup do not share an epoch.
     """
-    state.log_format_version = FORMAT_VERSION
+    state.log_format_version = state.cluster_version
     recovery = begin_epoch(state, max(state.version.epoch + 1, int(unix_time_s)))
     state.logged_time = state.logged_time.restart_at(state.time_ms)
     return recovery

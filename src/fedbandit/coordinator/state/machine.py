@@ -1,12 +1,11 @@
 """The coordinator's state machine.
 
 Invariant: the state is a function of the genesis and the commands. Applying a command reads no clock, does no I/O and
-no floating-point arithmetic that is stored, and never raises.
+no floating-point arithmetic that is stored, and never raises, unless a newer release has logged it.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 
-import msgspec
 from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
@@ -41,9 +40,10 @@ from fedbandit.coordinator.state.time_correction import record_elapsed_time
 from fedbandit.coordinator.state.uploads import apply_merge, apply_resend, apply_reserve
 from fedbandit.coordinator.users.sessions import apply_session_command
 from fedbandit.protocol.view import Section, ViewVersion
+from fedbandit.replication.commands import CommandDecoder
 from fedbandit.replication.state_machine import FORMAT_VERSION
 
-_decode_commands = msgspec.msgpack.Decoder(list[Command]).decode
+_COMMAND_DECODER = CommandDecoder(list[Command])
 
 
 class CoordinatorMachine:
@@ -54,8 +54,12 @@ class CoordinatorMachine:
         if state is not None:
             self.state = state
 
+    @property
+    def cluster_version(self) -> int:
+        return self.state.cluster_version
+
     def apply_batch(self, position: int, encoded_commands: bytes, format_version: int = FORMAT_VERSION) -> None:
-        self.apply_commands(position, _decode_commands(encoded_commands), format_version)
+        self.apply_commands(position, _COMMAND_DECODER.decode_batch(encoded_commands, format_version), format_version)
 
     def apply_commands(self, position: int, commands: Iterable[Command], format_version: int = FORMAT_VERSION) -> None:
         state = self.state

@@ -12,10 +12,8 @@ from fedbandit.coordinator.state.migrations import FIRST_FORMAT_VERSION, migrate
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Section, TotalsRow
-from fedbandit.replication.state_machine import check_format_version
+from fedbandit.replication.state_machine import READABLE_VERSIONS, check_format_version
 
-FORMAT_VERSION = 5
-READABLE_VERSIONS = (2, 3, 4, 5)
 STORES_PER_PART = 2_000
 
 
@@ -53,7 +51,7 @@ def capture_state(state: CoordinatorState) -> Iterator[bytes]:
         for name, item in state.segments.items()
     ]
     return itertools.chain(
-        [encode_message(_Header(FORMAT_VERSION, remainder, len(segments))), bytes(state.evidence)],
+        [encode_message(_Header(state.cluster_version, remainder, len(segments))), bytes(state.evidence)],
         map(encode_message, segments),
         _encode_stores(list(state.accounts.values()), state.contacts.copy()),
     )
