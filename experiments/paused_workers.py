@@ -6,6 +6,7 @@ python -m experiments.paused_workers --trials 8 [--busy-processes 4] [--full-dis
 import contextlib
 import itertools
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -26,7 +27,7 @@ from tests.waiting import wait_until
 STORE_COUNT = 12
 TIMEOUT_S = 60.0
 OFFER_ID = "apple"
-DISK_BYTES = 700 * 2**20
+DISK_BYTES = 32 * 2**20
 
 
 def time_change(chain, stores, action: str, replica_index: int, lead_s: float, *, stays_paused: bool) -> list[float]:
@@ -55,9 +56,9 @@ def time_change(chain, stores, action: str, replica_index: int, lead_s: float, *
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--trials", "trial_count", default=4, help="Recalls and resumptions, in turn.")
+@click.option("--trials", "trial_count", default=4, help="Resumptions and recalls, in turn.")
 @click.option("--busy-processes", "busy_count", default=0, help="They overload this process's CPUs.")
-@click.option("--full-disk", "is_disk_full", is_flag=True, help="Of stores and replicas. It needs user namespaces.")
+@click.option("--full-disk", "is_disk_full", is_flag=True, help="The stores'. It needs user namespaces.")
 @click.option("--seed", default=0)
 def main(trial_count: int, busy_count: int, is_disk_full: bool, seed: int) -> None:
     if is_disk_full:
@@ -67,24 +68,30 @@ def main(trial_count: int, busy_count: int, is_disk_full: bool, seed: int) -> No
     segments, random_source = {f"{index:03}": "all" for index in range(STORE_COUNT)}, random.Random(seed)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        chain, disk = stack.enter_context(run_chain(directory / "chain", 3, stores=segments)), directory / "stores"
+        chain.run_command("offers", "pause", OFFER_ID)  # The stores' saved views then lack the offer.
         if is_disk_full:
-            sandbox.mount_disk(directory, DISK_BYTES)
-            stack.callback(sandbox.run_command, "umount", "--lazy", directory)
-        chain = stack.enter_context(run_chain(directory / "chain", 3, stores=segments))
-        paths = map(chain.get_store_path, segments)
+            sandbox.mount_disk(disk, DISK_BYTES)
+            stack.callback(sandbox.run_command, "umount", "--lazy", disk)
+        paths = [shutil.copytree(chain.get_store_path(each).parent, disk / each) / "store.toml" for each in segments]
         stores = [stack.enter_context(StoreClient.open(path, planner=RarePlanner())) for path in paths]
         wait_until(lambda: all(store.get_status().view_version for store in stores))
-        with contextlib.suppress(OSError):
-            (directory / "ballast").write_bytes(bytes(DISK_BYTES * is_disk_full))
+        while is_disk_full and not all(store.get_status().storage_error for store in stores):
+            with contextlib.suppress(OSError), (disk / "ballast").open("ab", buffering=0) as file:
+                file.write(bytes(DISK_BYTES))
+            for store in stores * 200:  # Their files have free space, which decisions use up.
+                store.select_offer()
+            time.sleep(0.1)
         for _ in range(busy_count):
             process = start_process([sys.executable, "-c", "while True: pass"], stdin=subprocess.DEVNULL)
             stack.callback(process.kill)
-        for action in itertools.islice(itertools.cycle(["pause", "resume"]), trial_count):
+        for action in itertools.islice(itertools.cycle(["resume", "pause"]), trial_count):
             time.sleep(random_source.uniform(2, 8))
             index, lead_s = random_source.randrange(3), random_source.choice([0, 0, 3, 19])
             stays_paused = random_source.random() < 0.5
             delays_s = time_change(chain, stores, action, index, lead_s, stays_paused=stays_paused)
-            click.echo(f"{action} {index=} {stays_paused=} {lead_s=}: {delays_s}")
+            error_count = sum(store.get_status().storage_error is not None for store in stores)
+            click.echo(f"{action} {index=} {stays_paused=} {lead_s=} {error_count=}: {delays_s}")
 
 
 if __name__ == "__main__":

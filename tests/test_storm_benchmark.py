@@ -24,10 +24,11 @@ def test_storm_acknowledges_and_merges_every_store(tmp_path, pytestconfig):
 @pytest.mark.slow
 def test_storm_is_merged_exactly_although_a_gateway_is_killed(tmp_path, pytestconfig):
     options = ["--stores=200", "--enrolled=1", "--replicas=1", "--cores=1", "--gateways=2", "--fault=kill-gateway"]
-    command = [sys.executable, "-m", "benchmarks.storm", *options, "--json", tmp_path / "out.json"]
+    command = [sys.executable, "-m", "benchmarks.storm", *options, "--holds=20", "--json", tmp_path / "out.json"]
     subprocess.run(command, check=True, cwd=pytestconfig.rootpath)
     figures = json.loads((tmp_path / "out.json").read_text())
     assert figures["acknowledged_count"] == figures["merged_count"] == 200
+    assert 0 < figures["reconnected_hold_count"] < 20
 
 
 def test_totals_check_detects_a_lost_and_a_repeated_increment(tmp_path):

@@ -15,6 +15,7 @@ from benchmarks.storm.abuse import abuse_replicas
 from benchmarks.storm.chain import create_chain
 from benchmarks.storm.gateways import start_gateways
 from benchmarks.storm.generator import Load, run_load
+from benchmarks.storm.holds import hold_downloads
 from benchmarks.storm.monitor import ServerMonitor
 from benchmarks.storm.summary import check_totals, summarize_load, unmask_exchanges
 from benchmarks.storm.targets import TARGETS
@@ -42,6 +43,7 @@ class Scenario:
     privacy: Literal["local", "distributed"] = "local"
     is_hedging: bool = True
     gateway_count: int = 0
+    hold_count: int = 0
 
 
 def divide_cpus(replica_count: int, cores_per_replica: int) -> tuple[list[list[int]], list[int]]:
@@ -68,8 +70,9 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
             stack.enter_context(LocalCluster(aggregator.replica_config_paths, AGGREGATOR_COMMAND, cpu_sets))
         chain = create_chain(
             directory / "chain",
-            max(scenario.enrolled_count, active_count),
+            max(scenario.enrolled_count, active_count + scenario.hold_count),
             scenario.offer_count,
+            active_count,
             replica_count=scenario.replica_count,
             worker_count=scenario.worker_count or max(1, len(cpu_sets[0]) - (target_name != "postgres")),
             aggregator=aggregator and aggregator.link,
@@ -91,7 +94,10 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
             stack.enter_context(abuse_replicas(front))
         exchanges = chain.exchanges[WARM_UP_STORE_COUNT:active_count]
         load = dataclasses.replace(warm_up, exchanges=exchanges, window_s=scenario.window_s)
-        figures = _measure_storm(scenario, load, target.cluster, gateways, cpu_sets, generator_cpus)
+        held_ids = list(chain.tokens)[active_count : active_count + scenario.hold_count]
+        with hold_downloads(front, held_ids, scenario.window_s, generator_cpus) as hold_figures:
+            figures = _measure_storm(scenario, load, target.cluster, gateways, cpu_sets, generator_cpus)
+        figures |= hold_figures
         figures["merged_count"] = 0
         if target.read_totals is not None:
             merged_count, totals = target.read_totals()
