@@ -18,6 +18,7 @@ from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
+from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion
 from tests.client.harness import (
     SYNC_DURATION_S,
@@ -199,6 +200,16 @@ def test_one_lost_hold_does_not_shrink_the_next(store):
     store.run_for(30)
     expected = [(599, download_schedule.HEARTBEAT_INTERVAL_REAL_S)] * 2
     assert [(hold.timeout_s, hold.heartbeat_s) for hold in list_holds(store) if hold] == expected
+
+
+def test_holds_that_two_draining_servers_refuse_do_not_shrink_the_next(store):
+    refusal = encode_message(Refusal(RefusalCode.UNAVAILABLE, "this server is stopping"))
+    store.link.max_hold_s = 15
+    poll_reply = store.link.poll_reply
+    store.link.poll_reply = lambda *arguments: poll_reply(*arguments) and (503, refusal)
+    store.run_for(50)
+    holds = [hold for hold in list_holds(store) if hold]
+    assert len(holds) >= 4 and all(hold.heartbeat_s for hold in holds)
 
 
 def test_store_behind_a_proxy_that_buffers_heartbeats_uses_short_holds(store):

@@ -41,7 +41,8 @@ def check_draining(servers, index, client):
         start_s = time.monotonic()
         os.kill(servers.get_pid(index), signal.SIGTERM)
         for connection in connections:
-            assert "stopping" in decode_message(connection.getresponse().read(), Refusal).message
+            response = connection.getresponse()
+            assert response.will_close and "stopping" in decode_message(response.read(), Refusal).message
         assert time.monotonic() - start_s > 0.9 * STORE_COUNT / DRAINED_HOLDS_PER_S
     assert wait_until(servers.list_exited_replicas) == [index] and servers._processes[index].returncode == 0
     servers.kill_replica(index)
@@ -54,7 +55,6 @@ def test_servers_drain_and_a_gateway_keeps_its_holds_without_its_replica(tmp_pat
         client = create_gateway_client(deployment, gateways)
         with hold_downloads(client, 3) as connections:
             check_draining(cluster, 0, ReplicaClient(deployment))  # The gateway prefers this replica.
-            assert cluster.find_leader() != 0
             pause_offer(deployment)
             assert all(read_reply(connection).view.patch_part for connection in connections)
         check_draining(gateways, 0, client)

@@ -136,10 +136,18 @@ def test_large_frame_is_refused_at_its_header(system):
         assert f"the limit is {MAX_FRAME_BYTES}" in link.read_refusal()
 
 
-def test_requests_beyond_every_window_end_the_link(system):
+@pytest.mark.parametrize(
+    ("messages", "expected_text"),
+    [
+        ([RelayedRequest("/v4/view", bytes(32), encode_message(["store-1", []]))] * 2_500, "open requests"),
+        ([HoldQuery(Revision(1, 0, 0), [], False)] * 2, "one open query"),
+        ([HoldQuery(Revision(1, 0, 0), [], False, {b"": [Renewal("", b"")] * 2_001})], "2000 renewals"),
+    ],
+)
+def test_requests_beyond_every_window_end_the_link(system, messages, expected_text):
     with open_link(system) as link:
-        link.send_messages(*[HoldQuery(Revision(1, 0, 0), [], False)] * 5_000)
-        assert "open requests" in link.read_refusal()
+        link.send_messages(*messages)
+        assert expected_text in link.read_refusal()
 
 
 def test_invalid_groups_end_their_holds(system):

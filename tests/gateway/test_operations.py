@@ -103,6 +103,9 @@ def test_status_and_metrics_show_a_gateway_that_is_down(tmp_path):
     with run_chain(tmp_path) as chain, run_gateways(chain.deployment) as gateways:
         assert f'fedbandit_gateway_info{{gateway="gateway-1",version="{VERSION}"}} 1.0' in read_metrics()
         assert "exists" in chain.run_command("gateways", "add", "gateway-1", "--host", "127.0.0.1", exit_code=1)
+        (path,), port = gateways.config_paths, gateways.configs[0].port
+        chain.run_command("gateways", "add", "gateway-1", "--host", "127.0.0.1", "--port", port)
+        assert load_gateway_config(path) == gateways.configs[0]
         assert "is unknown" in chain.run_command("gateways", "remove", "other", exit_code=1)
         assert "letters" in chain.run_command("gateways", "remove", "../replica-1", exit_code=1)
         gateways._signal_processes(0, signal.SIGKILL)

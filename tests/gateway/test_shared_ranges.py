@@ -10,14 +10,14 @@ from fedbandit.server.channel import Channel
 from fedbandit.server.http import Response
 from fedbandit.server.shared_ranges import SharedRanges, mark_shared_range
 
-MODELS = [bytes([index]) * (600 * (index + 1)) for index in range(5)]
+MODELS = [bytes([index]) * (2_200 + 200 * index) for index in range(5)]
 
 
 def build_response(prefix, model):
     return mark_shared_range(Response(200, prefix + model + b"ledger"), model, compute_tag(model))
 
 
-@given(st.lists(st.tuples(st.binary(max_size=80), st.sampled_from(MODELS))), st.integers(0, 10_000))
+@given(st.lists(st.tuples(st.binary(max_size=80), st.sampled_from(MODELS))), st.integers(0, 12_000))
 def test_receiver_restores_every_body_although_both_caches_evict(parts, max_bytes):
     sender, receiver = SharedRanges(max_bytes), SharedRanges(max_bytes)
     for response in (build_response(*each) for each in parts):

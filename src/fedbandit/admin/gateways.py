@@ -84,6 +84,14 @@ def write_gateway(
     return path, Gateway(config.url, hash_token(config.token))
 
 
+def read_gateway(path: Path) -> Gateway | None:
+    """Return what registers the configuration at `path`, if that exists."""
+    if not path.is_file():
+        return None
+    config = load_toml(path, GatewayConfig)
+    return Gateway(config.url, hash_token(config.token))
+
+
 def write_local_gateways(
     admin_config_path: Path, hosts: Sequence[str], worker_count: int | None = None, first_port: int | None = None
 ) -> dict[Path, SetGateway]:

@@ -96,6 +96,13 @@ def encode_refusal(refusal: Refusal) -> Response:
     return _build_refusal_response(refusal, encode_message(refusal), [("content-type", CONTENT_TYPE)])
 
 
+def encode_final_refusal(refusal: Refusal) -> Response:
+    """Also close the connection, so that a load balancer sends the store's next request to another server."""
+    return _build_refusal_response(
+        refusal, encode_message(refusal), [("content-type", CONTENT_TYPE), ("connection", "close")]
+    )
+
+
 def encode_json_refusal(refusal: Refusal) -> Response:
     """For every other path."""
     headers = [("content-type", JSON_TYPE)]

@@ -37,6 +37,7 @@ from fedbandit.server.http import (
     RequestParser,
     Response,
     accepts_gzip,
+    encode_final_refusal,
     encode_json_refusal,
     encode_refusal,
     hash_token,
@@ -66,6 +67,7 @@ DRAIN_INTERVAL_S = 0.05
 LAST_REQUEST_TIMEOUT_S = 2.0
 
 _STOPPING = Refusal(RefusalCode.UNAVAILABLE, "this server is stopping")
+_STOPPING_RESPONSE = encode_final_refusal(_STOPPING)
 _QUEUE_FULL = Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0)
 _FLOOD_RESPONSE = encode_refusal(
     Refusal(RefusalCode.OVERLOADED, f"this token has {MAX_REQUESTS_PER_TOKEN} open requests", FLOOD_DELAY_S)
@@ -158,13 +160,13 @@ class Ingress:
     async def _drain(self) -> None:
         await self._is_draining.wait()
         rate = max(DRAINED_HOLDS_PER_S / self._worker_count, self._downloads.count / MAX_DRAIN_S)
-        response, deadline_s = encode_refusal(_STOPPING), time.monotonic() + MAX_DRAIN_S
+        deadline_s = time.monotonic() + MAX_DRAIN_S
         while self._downloads.count and time.monotonic() < deadline_s:
-            self._downloads.refuse_downloads(math.ceil(rate * DRAIN_INTERVAL_S), response)
+            self._downloads.refuse_downloads(math.ceil(rate * DRAIN_INTERVAL_S), _STOPPING_RESPONSE)
             await asyncio.sleep(DRAIN_INTERVAL_S)
         self._is_closed, deadline_s = True, time.monotonic() + LAST_REQUEST_TIMEOUT_S
         while (self._request_counts or self._core.get_queue_length()) and time.monotonic() < deadline_s:
-            self._downloads.refuse_downloads(self._downloads.count, response)
+            self._downloads.refuse_downloads(self._downloads.count, _STOPPING_RESPONSE)
             await asyncio.sleep(DRAIN_INTERVAL_S)
         await asyncio.sleep(DRAIN_INTERVAL_S)  # granian's thread writes the last responses.
 
@@ -188,7 +190,8 @@ class Ingress:
         request, accepts_deflate = parser(token_hash, body), scope.headers.get("accept-encoding") == "deflate"
         is_hold = getattr(request, "hold", None) is not None
         if is_hold and self._is_draining.is_set():
-            raise RefusedError(_STOPPING)
+            self._refuse_request(protocol, _STOPPING_RESPONSE)
+            return
         stream = ReplyStream(protocol, functools.partial(self._finish_request, token_hash), accepts_deflate)
         self._request_counts[token_hash] = count + 1
         if is_hold:
@@ -255,7 +258,7 @@ async def run_worker(connection: socket.socket, settings: IngressSettings) -> No
     """Serve until the core closes `connection`, or the worker has drained."""
 
     def follow_directive(directive: Directive) -> None:
-        relay.set_port(None if directive.is_draining else directive.gateway_port)
+        relay.set_port(directive.gateway_port if parsers and not directive.is_draining else None)
         if directive.is_draining:
             ingress.start_draining()
 

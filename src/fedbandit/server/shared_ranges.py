@@ -6,7 +6,8 @@ Invariant: both ends see the same responses in the same order, so their caches h
 from fedbandit.server.http import Response, SharedRange
 
 MAX_CACHE_BYTES = 32 * 1024 * 1024
-MIN_SHARED_BYTES = 512
+MIN_SHARED_BYTES = 2_500
+"""Marking and removing a range takes the core 2 µs, about as long as sending this many bytes."""
 _SEARCHED_BYTES = 64
 
 

@@ -15,6 +15,7 @@ from fedbandit.cli.replica_options import parse_host
 from fedbandit.coordinator.operator_changes.changes import SetGateway
 from fedbandit.coordinator.state.gateways import MAX_GATEWAY_COUNT
 from fedbandit.protocol.errors import InputError
+from fedbandit.replication.configuration import format_address
 
 DEFAULT_PORT = 8450
 
@@ -37,14 +38,17 @@ def command() -> None:
 def add_gateway(name: str, host: str, port: int, link_port: int | None, session: AdminSession) -> None:
     """Register the gateway NAME, and write the directory to copy to its machine."""
     directory = DeploymentDirectory(session.config_path)
-    gateways.get_gateway_path(directory, name)
-    addresses, previous_replicas = gateways.fetch_addresses(session.client), directory.read_replica_configs()
-    if name in addresses.gateway_urls:
-        raise InputError(f"the gateway {name!r} exists; for a new token or host, run `fedbandit gateways remove` first")
-    if len(addresses.gateway_urls) >= MAX_GATEWAY_COUNT:
+    path, previous_replicas = gateways.get_gateway_path(directory, name), directory.read_replica_configs()
+    addresses = gateways.fetch_addresses(session.client)
+    if name in addresses.gateway_urls:  # An interrupted command is being repeated, if the rest is equal too.
+        gateway, url = gateways.read_gateway(path), f"https://{format_address(host, port)}"
+        if gateway is None or not url == gateway.url == addresses.gateway_urls[name]:
+            raise InputError(f"the gateway {name!r} exists; for a new token or address, first run `gateways remove`")
+    elif len(addresses.gateway_urls) >= MAX_GATEWAY_COUNT:
         raise InputError(f"there are {len(addresses.gateway_urls)} gateways, and the limit is {MAX_GATEWAY_COUNT}")
-    path, gateway = gateways.write_gateway(directory, name, host, port, link_port)
-    if (replicas := directory.read_replica_configs()) != previous_replicas:
+    else:
+        _, gateway = gateways.write_gateway(directory, name, host, port, link_port)
+    if (replicas := directory.read_replica_configs()) != previous_replicas or addresses.gateway_urls.keys() <= {name}:
         ports = ", ".join(sorted({str(each.gateway_port) for each in replicas.values()}))
         click.echo(
             "Copy each replica's replica.toml to its host. It opens its gateway_port without a restart. "

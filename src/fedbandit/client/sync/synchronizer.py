@@ -311,6 +311,7 @@ class Synchronizer:
         sealed, reason = request.sealed, f"{refusal.code.value}: {refusal.message}"
         retry_after_s = min(refusal.retry_after_s or 0.0, MAX_RETRY_AFTER_S)
         if sealed is None or refusal.version is None or refusal.ledger is None:
+            self.schedule.record_heartbeat()  # Like one, a refusal shows that no proxy has ended the hold.
             self.handle_failure(request, reason, now_s, retry_after_s)
             return
         self._observe_ledger(refusal.version, refusal.ledger)

@@ -22,7 +22,14 @@ from fedbandit.server.core_link import divide_window
 from fedbandit.server.gateway.config import ReplicaAddress
 from fedbandit.server.gateway.messages import GRANT_INTERVAL_S, MAX_FRAME_BYTES, Grant, Hello, WorkerLoad
 from fedbandit.server.hold_messages import HoldQuery
-from fedbandit.server.http import HELD_RESPONSE, HttpRequest, Respond, Response, encode_json_refusal, encode_refusal
+from fedbandit.server.http import (
+    HELD_RESPONSE,
+    HttpRequest,
+    Respond,
+    Response,
+    encode_final_refusal,
+    encode_json_refusal,
+)
 from fedbandit.server.routes import HEALTH_PATH, READY_PATH, build_text_response
 from fedbandit.server.shared_ranges import SharedRanges
 
@@ -42,7 +49,7 @@ OUTAGE_RETRY_DELAY_S = 0.5
 MAX_OUTAGE_S = 4.0
 """Without a replica for longer than an election, the gateway refuses every request, and its stores go elsewhere."""
 
-_UNAVAILABLE_RESPONSE = encode_refusal(Refusal(RefusalCode.UNAVAILABLE, "the gateway reaches no replica", 0.2))
+_UNAVAILABLE_RESPONSE = encode_final_refusal(Refusal(RefusalCode.UNAVAILABLE, "the gateway reaches no replica", 0.2))
 _NOT_FOUND_RESPONSE = encode_json_refusal(Refusal(RefusalCode.NOT_FOUND, "a gateway serves only stores"))
 
 

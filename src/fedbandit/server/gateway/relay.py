@@ -32,6 +32,7 @@ from fedbandit.server.gateway.messages import (
     RelayedRequest,
     WorkerLoad,
 )
+from fedbandit.server.held_downloads import MAX_RENEWALS_PER_QUERY
 from fedbandit.server.hold_messages import HoldQuery
 from fedbandit.server.http import (
     HELD_RESPONSE,
@@ -106,7 +107,7 @@ class RelayLink(Channel):
         super().__init__(message_type, self._receive_message, max_received_bytes=MAX_HELLO_BYTES)
         self._relay = relay
         self._check: LinkCheck | None = None
-        self._is_granted = self._is_refused = False
+        self._is_granted = self._is_refused = self._has_query = False
         self._open_count = self._silent_count = 0
         self._shared_ranges = SharedRanges()
 
@@ -143,18 +144,18 @@ class RelayLink(Channel):
             self.send(Grant(None, reason))
             self._loop.call_later(CLOSE_DELAY_S, self.close)
 
-    def _receive_message(self, message: tuple[int, object]) -> None:
+    def _receive_message(self, message: tuple[int, Hello | WorkerLoad | RelayedRequest | HoldQuery]) -> None:
         request_id, request = message
         if self._check is None and isinstance(request, Hello):
             self._receive_hello(request)
-        elif self._check is None or not self._is_granted or type(request) is Hello:
+        elif self._check is None or not self._is_granted or isinstance(request, Hello):
             raise ProtocolError("a link starts with one Hello, and then waits for a Grant")
-        elif type(request) is WorkerLoad:
+        elif isinstance(request, WorkerLoad):
             self._check = replace(self._check, load=request)
         elif self._open_count >= MAX_OPEN_REQUEST_COUNT:
             raise ProtocolError(f"the link has more than {MAX_OPEN_REQUEST_COUNT} open requests")
-        elif type(request) is not RelayedRequest:
-            self._forward_request(request_id, request)
+        elif isinstance(request, HoldQuery):
+            self._forward_query(request_id, request)
         elif (parser := self._relay.parsers.get(request.path)) is None:
             self.send((request_id, _UNKNOWN_PATH_RESPONSE))
         else:
@@ -187,12 +188,19 @@ class RelayLink(Channel):
             self.send(replace(grant, core_cpu_s=self._relay.core.read_core_cpu_s()))
             self._loop.call_later(GRANT_INTERVAL_S, self._send_check)
 
+    def _forward_query(self, request_id: int, query: HoldQuery) -> None:
+        if self._has_query or sum(map(len, query.renewals.values())) > MAX_RENEWALS_PER_QUERY:
+            raise ProtocolError(f"a link has one open query, with at most {MAX_RENEWALS_PER_QUERY} renewals")
+        self._has_query = True
+        self._forward_request(request_id, query)
+
     def _forward_request(self, request_id: int, request: object) -> None:
         is_held = False
 
         def send_response(response: Response) -> None:
             nonlocal is_held
             self._open_count -= not is_held
+            self._has_query &= type(request) is not HoldQuery
             is_held = response.status == HELD_RESPONSE.status
             if response == _NO_QUORUM_RESPONSE:  # The gateway sends its open requests to another replica.
                 self.refuse(UNAVAILABLE.message)

@@ -1,0 +1,117 @@
+"""A gateway's link to fake replicas on loopback."""
+
+import asyncio
+import contextlib
+import typing
+
+from fedbandit.server.channel import Channel
+from fedbandit.server.core_link import Window
+from fedbandit.server.gateway import link as link_module
+from fedbandit.server.gateway.config import ReplicaAddress
+from fedbandit.server.gateway.messages import Grant, Hello, RelayedRequest
+from fedbandit.server.hold_messages import HoldQuery, Revision
+from fedbandit.server.http import HELD_RESPONSE, HttpRequest, Response
+from tests.waiting import TIMEOUT_S
+
+WINDOW = Window(2, 1)
+
+
+class FakeReplica:
+    """Grants `WINDOW` unless it is silent, and leaves the requests open."""
+
+    def __init__(self):
+        self.request_ids, self.channel, self.is_silent = [], None, False
+
+    def accept_link(self):
+        self.request_ids, self.channel = [], Channel(tuple[int, typing.Any], self._receive_message)
+        return self.channel
+
+    def _receive_message(self, message):
+        if message[1][0] == Hello.__struct_config__.tag:
+            self._send_grants(self.channel)
+        else:
+            self.request_ids.append(message[0])
+
+    def _send_grants(self, channel):
+        if not (self.is_silent or channel.closed.is_set()):
+            channel.send(Grant(WINDOW))
+            asyncio.get_running_loop().call_later(0.02, self._send_grants, channel)
+
+
+async def wait_until(is_done):
+    while not is_done():
+        await asyncio.sleep(0.005)
+
+
+def run_with_link(scenario):
+    """`scenario` starts with five open requests, whose IDs are 0 to 4."""
+
+    async def run_scenario():
+        replicas, addresses, statuses = [FakeReplica(), FakeReplica()], [], {}
+        async with contextlib.AsyncExitStack() as stack:
+            for replica in replicas:
+                server = await asyncio.get_running_loop().create_server(replica.accept_link, "127.0.0.1", 0)
+                stack.callback(server.close)
+                addresses.append(ReplicaAddress(*server.sockets[0].getsockname()))
+            link = link_module.RemoteCoreLink(addresses, None, Hello(1, "token", "1", 0))
+            stack.callback(asyncio.create_task(link.run()).cancel)
+            await wait_until(lambda: link.window == WINDOW)
+            for index in range(5):
+                link.forward(RelayedRequest("", b"", b""), lambda each, key=index: statuses.update({key: each.status}))
+            await wait_until(lambda: replicas[0].request_ids)
+            await scenario(link, *replicas, statuses)
+            for replica in replicas:
+                if replica.channel is not None:
+                    replica.channel.close()
+            await asyncio.sleep(0)
+
+    asyncio.run(asyncio.wait_for(run_scenario(), TIMEOUT_S))
+
+
+def test_window_limits_requests_but_neither_a_query_nor_held_uploads(monkeypatch):
+    async def check_window(link, first, second, statuses):
+        link.forward(HoldQuery(Revision(1, 0, 0), [], False), print)
+        await wait_until(lambda: 5 in first.request_ids)
+        assert first.request_ids == [0, 1, 5] and link.get_queue_length() == 6
+        first.channel.send((0, Response(200)))
+        first.channel.send((1, HELD_RESPONSE))
+        await wait_until(lambda: len(first.request_ids) > 3)
+        assert first.request_ids == [0, 1, 5, 2] and statuses == {0: 200} and link.get_held_count() == 1
+
+    monkeypatch.setattr(link_module, "MAX_STALLED_INTERVAL_COUNT", 10_000)
+    run_with_link(check_window)
+
+
+def test_open_requests_move_from_a_silent_replica_and_return_to_the_preferred_one(monkeypatch):
+    async def check_failover(link, first, second, statuses):
+        first.is_silent = True
+        await wait_until(lambda: second.request_ids == [0, 1])
+        second.channel.send((0, Response(200)))
+        await wait_until(lambda: statuses)
+        first.is_silent = False
+        await wait_until(lambda: first.request_ids == [1, 2])
+        assert statuses == {0: 200}
+
+    monkeypatch.setattr(link_module, "MAX_STALLED_INTERVAL_COUNT", 10_000)
+    monkeypatch.setattr(link_module, "STABLE_LINK_S", 0.1)
+    run_with_link(check_failover)
+
+
+def test_open_requests_move_from_a_replica_that_grants_and_does_not_answer():
+    async def check_failover(link, first, second, statuses):
+        await wait_until(lambda: second.request_ids == [0, 1])
+        assert not statuses
+
+    run_with_link(check_failover)
+
+
+def test_gateway_without_a_replica_refuses_its_requests_and_is_not_ready(monkeypatch):
+    async def check_outage(link, first, second, statuses):
+        first.is_silent = second.is_silent = True
+        await wait_until(lambda: statuses)
+        link.forward(HttpRequest("GET", "/readyz", "", b"", b""), lambda each: statuses.update(ready=each.status))
+        await wait_until(lambda: "ready" in statuses)
+        assert list(statuses.values()) == [503] * 6 and link.get_queue_length() == 0
+
+    monkeypatch.setattr(link_module, "MAX_OUTAGE_S", 0.2)
+    run_with_link(check_outage)
