@@ -36,6 +36,7 @@ from fedbandit.protocol import limits
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
+from fedbandit.protocol.store_profile import StoreProfile
 
 START_S = 1_000_000
 YEAR_S = 365 * 86_400
@@ -139,6 +140,16 @@ def list_store_changes(chain: Chain) -> Iterator[tuple[str, changes.Change]]:
     yield "move all stores", changes.UpsertStores(tuple(moves))
     holdout_ids = store_ids[::-1][: limits.MAX_STORES_PER_CHANGE]
     yield "largest holdout, with all offers", changes.SetHoldout(holdout_ids, chain.offer_ids[::-1])
+    tags = [f"tag-{index}" for index in range(limits.MAX_TAG_COUNT)]
+    tagged_ids = store_ids[: min(limits.MAX_STORES_PER_CHANGE, limits.MAX_CHAIN_TAG_COUNT // len(tags))]
+    enrolments = tuple(
+        changes.Enrolment(each, chain.machine.state.accounts[each].segment, None, None) for each in tagged_ids
+    )
+    profiles = dict.fromkeys(tagged_ids, StoreProfile("Asia/Tokyo", tuple(tags)))
+    yield "set the most tags", changes.UpsertStores(enrolments, profiles)
+    tag_lists = itertools.islice(itertools.combinations(tags, len(tags) - 2), limits.MAX_TAG_LIST_COUNT)
+    offers = tuple(Offer(offer_id, tags=each) for offer_id, each in zip(chain.offer_ids, tag_lists, strict=False))
+    yield "import the most lists of tags", changes.UpsertOffers(offers)
     yield "end the holdout", changes.SetHoldout(())
     yield "confirm one store many times", changes.ConfirmNewStores(store_ids[-1:] * len(store_ids))
     yield "set the default budget", changes.SetDefaultBudget(Budget(10**12))
@@ -167,6 +178,7 @@ def list_offer_changes(chain: Chain) -> Iterator[tuple[str, changes.Change]]:
     yield "pause one offer", changes.UpdateOffers(chain.offer_ids[:1], is_paused=True)
     yield "resume all offers", changes.UpdateOffers(chain.offer_ids[::-1], is_paused=False)
     yield "set the campaign", changes.SetCampaign(START_S, START_S + 10 * YEAR_S, limits_offers=True)
+    yield "set the level lifts", changes.SetLevelLifts((1.0, 2.0, 4.0, 8.0))
 
 
 def measure_changes(chain: Chain, prefix: str) -> Iterator[Measurement]:

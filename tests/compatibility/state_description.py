@@ -4,7 +4,7 @@ import msgspec
 
 from fedbandit.protocol.codec import encode_message
 
-DERIVED_NAMES = {"segments", "flushed_evidence", "row_buffer", "store_catalogues"}
+DERIVED_NAMES = {"segments", "flushed_evidence", "row_buffer", "store_catalogues", "store_index"}
 
 
 def describe_state(state, view_rows):

@@ -24,6 +24,7 @@ from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.privacy.masking import create_mask
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.protocol.view import KnownSections
 from fedbandit.server.http import hash_token
 from tests.aggregator.harness import MASK, InMemoryAggregator, InMemoryDriver
@@ -43,6 +44,8 @@ def draw_change(source):
         [
             *[changes.UpsertStores((enrolment,))] * 2,
             changes.UpsertStores((replace(enrolment, token_hash=None, period_limit=None),)),
+            changes.UpsertStores((enrolment,), {store_id: StoreProfile("Asia/Tokyo", (offer_id,))}),
+            changes.UpsertOffers((Offer(offer_id, payload=store_id, store_ids=(store_id,), local_start_s=START_S),)),
             changes.UpsertStores((replace(enrolment, renewal_ms=2_000_000),)),
             changes.SetStoreToken(store_id, source.choice([None, hash_token(store_id)])),
             changes.RotateStoreTokens({store_id: token_hash}),
@@ -56,6 +59,7 @@ def draw_change(source):
             changes.UpsertOffers((Offer(offer_id, segments=(enrolment.segment,)),)),
             changes.RetireOffers((offer_id,)),
             changes.SetCampaign(START_S, START_S + source.randint(1, 10**6)),
+            changes.SetLevelLifts((1.0, float(source.randint(1, 9)))),
             changes.SetHoldout((store_id,), source.choice([(), (offer_id,)])),
             changes.SetAdminToken(token_hash),
             changes.AddUser(source.choice("xy"), "editor", token_hash),
@@ -80,7 +84,16 @@ def describe_state(state):
     ]
     accounts = [state.accounts[store_id] for store_id in sorted(state.accounts)]
     offers = sorted((offer_ids[offer.number], replace(offer, number=0)) for offer in state.catalogue.offers)
-    names = ("store_id", "segment", "token_hash", "previous_token_hash", "renewal_ms", "is_excluded", "is_holdout")
+    names = (
+        "store_id",
+        "segment",
+        "token_hash",
+        "previous_token_hash",
+        "renewal_ms",
+        "is_excluded",
+        "is_holdout",
+        "profile",
+    )
     return {
         "totals": totals,
         "evidence": sorted(evidence),

@@ -113,6 +113,16 @@ def test_offer_of_one_small_segment_keeps_its_weight():
     assert rows.trust[rows.offers == 0].sum() > 0.9 * np.count_nonzero(table["offer_number"] == 0) > 0
 
 
+@pytest.mark.parametrize("knows_share", [True, False])
+def test_offer_of_few_tagged_stores_keeps_its_weight_only_with_their_share(knows_share):
+    shares = {CHAIN.catalogue.offers[0].offer_id: (("all", 100 / STORE_COUNT),)} if knows_share else {}
+    chain = replace(CHAIN, segment_names=("all",), served_shares=shares)
+    is_served = (np.arange(STORE_COUNT)[:, None] < 100) | (np.arange(OFFER_COUNT) > 0)
+    table = draw_panel_evidence(chain, chain.now_s, np.random.default_rng(0), 0.5, is_served)
+    rows = estimate_models(table, chain, None).fit.prepared.rows
+    assert (rows.trust[rows.offers == 0].sum() > 0.9 * np.count_nonzero(table["offer_number"] == 0)) == knows_share
+
+
 def test_appending_rows_equals_preparing_the_whole_table(honest_table):
     table = np.concatenate([honest_table, draw_faulty_evidence(Fault("lowest-draw", "all"), 40)])
     table, estimate = np.random.default_rng(0).permutation(table), estimate_models(create_evidence_table(), CHAIN, None)

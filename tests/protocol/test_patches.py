@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from fedbandit.client.offers.withholding import restrict_catalogue
 from fedbandit.protocol.catalogue import Catalogue, Offer
-from fedbandit.protocol.catalogue_formats import WHOLE_CATALOGUE_FORMAT, convert_catalogue, decode_catalogue
+from fedbandit.protocol.catalogue_formats import (
+    WHOLE_CATALOGUE_FORMAT,
+    convert_catalogue,
+    decode_catalogue,
+    encode_catalogue,
+)
 from fedbandit.protocol.codec import decompress_bytes, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_REPLY_BYTES
@@ -108,4 +113,4 @@ def test_fields_of_a_later_version_are_ignored_by_this_one_and_removed_for_the_p
     fields = msgspec.to_builtins(catalogue) | {"theme": {1: b"x"}}
     fields["offers"][0]["barcode"] = [1, 2]
     assert decode_catalogue(encode_message(fields)) == catalogue
-    assert convert_catalogue(encode_message(fields), WHOLE_CATALOGUE_FORMAT) == encode_message(catalogue)
+    assert convert_catalogue(encode_message(fields), WHOLE_CATALOGUE_FORMAT) == encode_catalogue(catalogue)

@@ -15,13 +15,18 @@ def split_change(change: changes.Change) -> Sequence[changes.Change]:
     """Return `change` alone if it is within the limit, or if no parts have its effect."""
     match change:
         case changes.UpsertStores():
-            return [changes.UpsertStores(part) for part in split_items(change.stores)]
+            return [_select_stores(change, part) for part in split_items(change.stores)]
         case changes.SetBudgets() | changes.ConfirmNewStores():
             return [replace(change, store_ids=part) for part in split_items(change.store_ids)]
         case changes.RotateStoreTokens():
             return [changes.RotateStoreTokens(dict(part)) for part in split_items(tuple(change.token_hashes.items()))]
         case _:
             return [change]
+
+
+def _select_stores(change: changes.UpsertStores, stores: tuple[changes.Enrolment, ...]) -> changes.UpsertStores:
+    profiles = {each.store_id: change.profiles[each.store_id] for each in stores if each.store_id in change.profiles}
+    return replace(change, stores=stores, profiles=profiles)
 
 
 def split_items(items: tuple[T, ...]) -> list[tuple[T, ...]]:

@@ -21,6 +21,7 @@ from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, Seconds
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import CA_CERTIFICATE_FILE_NAME, ClusterOptions, create_directory, create_replicas
 from fedbandit.server.http import generate_token, hash_token
@@ -56,7 +57,12 @@ class Deployment:
 
 
 def create_deployment(
-    directory: Path, options: DeploymentOptions, stores: Mapping[str, str], *, write_store_files: bool = True
+    directory: Path,
+    options: DeploymentOptions,
+    stores: Mapping[str, str],
+    *,
+    profiles: Mapping[str, StoreProfile] | None = None,
+    write_store_files: bool = True,
 ) -> Deployment:
     """`stores` maps each store's ID to its segment. On an error, `directory` is left as it was."""
     _validate_settings(options)
@@ -77,6 +83,7 @@ def create_deployment(
             campaign_start_s=options.catalogue.campaign_start_s or now_s,
         ),
         enrolments=decode_message(encode_message(UpsertStores(enrolments)), UpsertStores).stores,
+        profiles=profiles,
     )
     state.default_budget = enrolment.convert_to_budget(privacy)
     # A single replica's clock is no better evidence than this machine's.

@@ -7,7 +7,7 @@ from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.spreadsheets.text_cells import format_identifiers
-from fedbandit.spreadsheets.time_cells import format_time
+from fedbandit.spreadsheets.time_cells import format_offer_time
 
 
 @dataclass(frozen=True)
@@ -23,12 +23,15 @@ def describe_offer(offer: Offer) -> dict[str, object]:
         "offer_id": offer.offer_id,
         "name": offer.name,
         "value": offer.value,
-        "start": format_time(offer.start_s) if offer.start_s else None,
-        "end": None if offer.end_s is None else format_time(offer.end_s),
+        "start": format_offer_time(offer.start_s, offer.local_start_s),
+        "end": format_offer_time(offer.end_s, offer.local_end_s),
         "outcome_window_s": offer.outcome_window_s,
         "max_view_age_s": offer.max_view_age_s,
         "segments": format_identifiers(offer.segments) or None,
         "prior_rate": offer.prior_rate,
+        "tags": format_identifiers(offer.tags) or None,
+        "store_ids": format_identifiers(offer.store_ids) or None,
+        "payload": offer.payload or None,
     }
 
 

@@ -6,6 +6,7 @@ the last writer has the newest ones. No change to the cluster waits for that loc
 """
 
 import functools
+import time
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -39,7 +40,9 @@ from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.protocol.store_profile import StoreProfile, compute_utc_offsets
 from fedbandit.server.http import generate_token, hash_token
+from fedbandit.spreadsheets.text_cells import split_identifiers
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,13 @@ class StoreImport:
     unchanged_count: int
     absent_ids: list[str]
     """Enrolled, but not in the file. An import leaves them as they are."""
+    profiles: dict[str, StoreProfile] = field(default_factory=dict)
+    """By store ID, the time zones and tags that change."""
+
+    @property
+    def updated_ids(self) -> list[str]:
+        """The stores that keep their segment, but not their profile."""
+        return [each for each in self.profiles if each not in self.added and each not in self.moved]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -79,7 +89,9 @@ class WriteReport:
     """The stores that may have lost their grants in a restore."""
 
 
-def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) -> StoreImport:
+def plan_import(
+    segments: Mapping[str, str], enrolled: Sequence[StoreRecord], profiles: Mapping[str, StoreProfile] | None = None
+) -> StoreImport:
     old_segments = {record.store_id: record.segment for record in enrolled}
     added = {store_id: segment for store_id, segment in segments.items() if store_id not in old_segments}
     moved = {
@@ -89,11 +101,16 @@ def plan_import(segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) ->
     }
     absent_ids = [store_id for store_id in old_segments if store_id not in segments]
     check_respelled_ids("store_id", added, absent_ids)
-    plan = StoreImport(added, moved, len(segments) - len(added) - len(moved), absent_ids)
+    profiles = dict(profiles or {})
+    plan = StoreImport(added, moved, len(segments) - len(added | moved | profiles), absent_ids, profiles)
     if added:
         check_store_count(len(old_segments) + len(added))  # The cluster sees a large import only part by part.
     _check_segment_counts(plan, Counter(old_segments.values()))
     return plan
+
+
+def list_profiles(enrolled: Sequence[StoreRecord]) -> dict[str, StoreProfile]:
+    return {record.store_id: StoreProfile(record.time_zone, split_identifiers(record.tags)) for record in enrolled}
 
 
 def _list_moves(plan: StoreImport) -> list[tuple[str, str, str]]:
@@ -119,7 +136,7 @@ def _check_segment_counts(plan: StoreImport, store_counts: Counter[str]) -> None
 
 
 def prepare_import(
-    session: AdminSession, plan: StoreImport, budget: Budget, *, is_dry_run: bool
+    session: AdminSession, plan: StoreImport, segments: Mapping[str, str], budget: Budget, *, is_dry_run: bool
 ) -> UpsertStores | None:
     """Record the new stores' tokens and return the change, or None if nothing is to be applied."""
     privacy = session.client.config.privacy
@@ -129,7 +146,9 @@ def prepare_import(
         Enrolment(store_id, plan.added[store_id], hash_token(token), budget.period_limit, budget.renewal_ms)
         for store_id, token in tokens.items()
     ]
-    change = UpsertStores(tuple(enrolments))
+    enrolments += [Enrolment(store_id, segments[store_id], None, None) for store_id in plan.updated_ids]
+    offsets_s = compute_utc_offsets((profile.time_zone for profile in plan.profiles.values()), time.time())
+    change = UpsertStores(tuple(enrolments), plan.profiles, offsets_s)
     if is_dry_run:
         for part in split_change(change):
             session.client.submit_change(part, is_dry_run=True)

@@ -10,13 +10,15 @@ from typing import Any
 import click
 
 from fedbandit.spreadsheets.readers import CsvOptions
-from fedbandit.spreadsheets.time_cells import DATE_ORDERS
+from fedbandit.spreadsheets.time_cells import DATE_ORDERS, LOCAL_TIME
 
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 TIME_ZONE_VARIABLE = "FEDBANDIT_TIME_ZONE"
 
 
 def _load_time_zone(_context: click.Context, _parameter: click.Parameter, name: str) -> tzinfo:
+    if name == "local":
+        return LOCAL_TIME
     try:
         return UTC if name == "UTC" else zoneinfo.ZoneInfo(name)
     except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError) as error:
@@ -39,7 +41,7 @@ _time_zone_option = click.option(
     envvar=TIME_ZONE_VARIABLE,
     show_envvar=True,
     callback=_load_time_zone,
-    help="IANA time zone of the dates and times that have no offset.",
+    help="IANA time zone of the dates and times that have no offset. For offers, `local` is each store's own.",
 )
 
 

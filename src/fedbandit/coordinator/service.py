@@ -192,6 +192,7 @@ class Coordinator:
             return
         store_id, version = account.store_id, request.client_version
         is_current = known.catalogue_tag == store_api.get_catalogue(state, account, known).tag
+        is_current = is_current and store_api.has_current_profile(account, known.profile_tag)
         reporter.catalogue_tags[store_id] = state.get_store_catalogue(account).tag if is_current else b""
         if request.is_budget_exhausted is not None:
             reporter.exhaustion_flags[store_id] = request.is_budget_exhausted

@@ -12,6 +12,7 @@ import msgspec
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.store_profile import EMPTY_PROFILE
 
 WHOLE_CATALOGUE_FORMAT = 1
 """That of version 0.3.0, which takes no patch and refuses unknown fields."""
@@ -25,10 +26,18 @@ FORMAT_1_OFFER_FIELDS = frozenset(
 ) | {"max_view_age_s", "segments", "prior_rate"}
 
 
+def encode_catalogue(catalogue: Catalogue) -> bytes:
+    """msgspec gives a struct of 16 or more fields a longer header even if it omits them, which would change the tag."""
+    return encode_message(msgspec.to_builtins(catalogue))
+
+
 def convert_catalogue(encoded: bytes, catalogue_format: int) -> bytes:
     """Return the encoded catalogue as a store that states `catalogue_format` receives it."""
     if catalogue_format > WHOLE_CATALOGUE_FORMAT:
         return encoded
+    catalogue = decode_catalogue(encoded)
+    if (limited := catalogue.limit_to_profile("", EMPTY_PROFILE)) is not catalogue:  # That store cannot filter it.
+        encoded = encode_message(limited)
     return encode_message(_select_fields(encoded, _FORMAT_1_CATALOGUE_FIELDS, FORMAT_1_OFFER_FIELDS))
 
 

@@ -17,6 +17,14 @@ MAX_OFFERS_PER_INCREMENT = 1_000
 MAX_INCREMENTS_PER_RESEND = 32
 MAX_OFFER_COUNT = 10_000
 MAX_SEGMENT_COUNT = 256
+MAX_TAG_COUNT = 100
+"""Of one store or offer."""
+MAX_CHAIN_TAG_COUNT = 1_000_000
+MAX_TAG_LIST_COUNT = 256
+MAX_TAGGED_CELL_COUNT = 250_000
+"""All stores' tags, the offers' distinct lists of tags, and tagged offers times segments. They bound the work."""
+MAX_LISTED_STORE_COUNT = 25_000
+"""Of one offer's `store_ids`."""
 MAX_STORE_COUNT = 1_000_000
 """Of stored data and simulations. The next three are checked before a change is logged, so that old logs replay."""
 MAX_ENROLLED_STORE_COUNT = 250_000
@@ -42,6 +50,7 @@ DEFAULT_MAX_INCREMENT_COUNT = 2_000
 DEFAULT_OUTCOME_WINDOW_S = 30.0
 
 Identifier = Annotated[str, Meta(min_length=1, max_length=MAX_ID_LENGTH, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]
+Tags = Annotated[tuple[Identifier, ...], Meta(max_length=MAX_TAG_COUNT)]
 Version = Annotated[str, Meta(pattern=r"\A[0-9][0-9A-Za-z.+!-]{0,31}\Z")]
 Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 Count = Annotated[int, Meta(ge=0, le=2**53)]

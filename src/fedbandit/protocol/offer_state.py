@@ -1,6 +1,7 @@
 """The offer state: which offers a store may serve, and when. It applies to whatever catalogue the store has.
 
-Invariant: it only withholds offers. An offer that it does not name is paused.
+Invariant: it only withholds offers. An offer that it does not name is paused, and so is one whose tags, store IDs or
+local dates have changed.
 """
 
 import itertools
@@ -18,7 +19,7 @@ from fedbandit.protocol.view import compute_tag
 ID_HASH_BYTES = 4
 
 
-class _Group(msgspec.Struct, frozen=True, array_like=True):
+class _Group(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """The offers that are not paused, and have these limits."""
 
     start_s: Seconds
@@ -26,6 +27,8 @@ class _Group(msgspec.Struct, frozen=True, array_like=True):
     max_view_age_s: Annotated[float, msgspec.Meta(ge=MIN_VIEW_AGE_LIMIT_S, le=MAX_TIME_S)] | None
     key_gaps: list[Count]
     """The differences between their ascending keys, from 0."""
+    filter_tag: bytes | None = None
+    """A hash, because a list of stores would delay the recall."""
 
 
 class _OfferState(msgspec.Struct, frozen=True, array_like=True):
@@ -38,9 +41,11 @@ def encode_offer_state(catalogue: Catalogue, *, is_by_number: bool) -> bytes:
     keys_by_limits = defaultdict(list)
     for offer in catalogue.offers:
         if not offer.is_paused:
-            keys_by_limits[offer.start_s, offer.end_s, offer.max_view_age_s].append(_get_key(offer, is_by_number))
+            keys_by_limits[offer.start_s, offer.end_s, offer.max_view_age_s, _hash_filter(offer)].append(
+                _get_key(offer, is_by_number)
+            )
     groups = [
-        _Group(*limits, [later - earlier for earlier, later in itertools.pairwise([0, *sorted(keys)])])
+        _Group(*limits[:3], [later - earlier for earlier, later in itertools.pairwise([0, *sorted(keys)])], limits[3])
         for limits, keys in keys_by_limits.items()
     ]
     return encode_message(_OfferState(is_by_number, groups))
@@ -52,11 +57,18 @@ def apply_offer_state(catalogue: Catalogue, encoded_state: bytes) -> Catalogue:
     groups = {key: group for group in state.groups for key in itertools.accumulate(group.key_gaps)}
     offers = []
     for offer in catalogue.offers:
-        if (group := groups.get(_get_key(offer, state.is_by_number))) is None:
+        group = groups.get(_get_key(offer, state.is_by_number))
+        if group is None or group.filter_tag not in (None, _hash_filter(offer)):
             offers.append(replace(offer, is_paused=True))
         else:
             offers.append(offer.limit_serving(group.start_s, group.end_s, group.max_view_age_s))
     return replace(catalogue, offers=tuple(offers))
+
+
+def _hash_filter(offer: Offer) -> bytes | None:
+    if not (offer.has_store_limit or offer.has_local_dates):
+        return None
+    return compute_tag(encode_message((offer.tags, offer.store_ids, offer.local_start_s, offer.local_end_s)))[:6]
 
 
 def _get_key(offer: Offer, is_by_number: bool) -> int:

@@ -16,6 +16,7 @@ import msgspec
 
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_REPLY_BYTES, Count, Seconds, Tag
+from fedbandit.protocol.store_profile import StoreProfile
 
 CHECKSUM_MODULUS = 2**61 - 1
 SIGNATURE_BYTES = 12
@@ -99,10 +100,13 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Likewise. A view that lacks a section only withholds offers."""
     store_urls: bytes | None = None
     """An encoded list of the URLs that the store should try before those of its store.toml, or empty."""
+    profile: StoreProfile | None = None
+    """None if the request named its tag, and in a reply that several stores share."""
 
     @property
     def has_sections(self) -> bool:
-        return any(each is not None for each in (self.catalogue, self.estimates, self.offer_state, self.patch_part))
+        sections = self.catalogue, self.estimates, self.offer_state, self.patch_part, self.profile
+        return any(each is not None for each in sections)
 
 
 class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -131,6 +135,8 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of a notice since then."""
     urls_tag: Tag | None = None
     """Of its `store_urls`, and empty if those are. None if it takes no URLs."""
+    profile_tag: Tag | None = None
+    """None if it takes no profile."""
 
 
 def compute_tag(encoded_section: bytes) -> bytes:

@@ -184,7 +184,9 @@ class HeldDownloads:
         if not duration_s:
             return False
         download.is_renewed = True
-        self._renewals.append((group.ticket.group, Renewal(request.store_id, request.token_hash)))
+        self._renewals.append(
+            (group.ticket.group, Renewal(request.store_id, request.token_hash, request.known.profile_tag))
+        )
         self._accept_ticket(download, replace(group.ticket, estimates_tag=group.estimates_tag, duration_s=duration_s))
         return True
 

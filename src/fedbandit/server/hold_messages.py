@@ -38,6 +38,7 @@ class Renewal(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     store_id: str
     token_hash: bytes
+    profile_tag: bytes | None = None
 
 
 class HoldQuery(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=-2):
@@ -69,5 +70,11 @@ class HoldReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def remove_personal_fields(known: KnownSections) -> KnownSections:
     """Remove what differs between stores and decides no notice."""
     return msgspec.structs.replace(
-        known, estimates_tag=b"", awaits_estimates=False, witness=None, notice_witness=None, urls_tag=None
+        known,
+        estimates_tag=b"",
+        awaits_estimates=False,
+        witness=None,
+        notice_witness=None,
+        urls_tag=None,
+        profile_tag=None,
     )

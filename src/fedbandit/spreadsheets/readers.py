@@ -1,6 +1,8 @@
 """Reads the stores and the offers of a chain."""
 
+import functools
 import logging
+import math
 import re
 import unicodedata
 from collections import Counter
@@ -17,26 +19,45 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import (
     DEFAULT_OUTCOME_WINDOW_S,
+    MAX_LISTED_STORE_COUNT,
     MAX_NAME_LENGTH,
     MAX_OFFER_COUNT,
     MAX_OFFER_VALUE,
     MAX_OUTCOME_WINDOW_S,
     MAX_SEGMENT_COUNT,
     MAX_STORE_COUNT,
+    MAX_TAG_COUNT,
     MAX_TIME_S,
     MIN_VIEW_AGE_LIMIT_S,
 )
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, is_iana_name
 from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s, parse_rate
 from fedbandit.spreadsheets.table import Column, Row, Table, read_table
-from fedbandit.spreadsheets.text_cells import KeyColumn, is_total_label, parse_identifier, parse_identifiers, parse_text
-from fedbandit.spreadsheets.time_cells import TimeParser, format_time
+from fedbandit.spreadsheets.text_cells import (
+    KeyColumn,
+    is_total_label,
+    parse_identifier,
+    parse_identifiers,
+    parse_payload,
+    parse_text,
+)
+from fedbandit.spreadsheets.time_cells import TimeParser, format_offer_time
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 STORE_ID_COLUMN = Column("store_id", ("id", "store", "store_number", "store_no"))
-_STORE_COLUMNS = (STORE_ID_COLUMN, Column("segment"))
+_STORE_COLUMNS = (
+    STORE_ID_COLUMN,
+    Column("segment"),
+    Column("time_zone", ("tz", "iana_time_zone"), is_required=False),
+    Column("tags", ("tag", "store_tags"), is_required=False),
+)
+_CAP_COLUMNS = (
+    Column("print_cap", ("max_prints", "print_limit"), is_required=False),
+    Column("redemption_cap", ("max_redemptions", "redemption_limit"), is_required=False),
+)
 _OFFER_COLUMNS = (
     Column("offer_id", ("id",)),
     Column("name", ("offer_name",)),
@@ -51,6 +72,10 @@ _OFFER_COLUMNS = (
     Column("max_view_age_s", ("max_view_age",), is_required=False, is_numeric=True),
     Column("segments", ("segment",), is_required=False),
     Column("prior_rate", is_required=False, is_numeric=True),
+    Column("payload", is_required=False, is_verbatim=True),
+    Column("tags", ("tag", "store_tags"), is_required=False),
+    Column("store_ids", ("store_id", "stores"), is_required=False),
+    *_CAP_COLUMNS,
 )
 _AMOUNT = re.compile(r"\W{0,2}\d[\d.,' ]*\W?")
 _AMBIGUOUS_COMMA = re.compile(r"\D*\d+,\d{3}\D*")
@@ -66,15 +91,54 @@ class CsvOptions:
     time_zone: tzinfo = UTC
 
 
+@dataclass(frozen=True)
+class StoreFile:
+    """Each field is by store ID, in the order of the file, and is empty if the file lacks its column."""
+
+    segments: dict[str, str]
+    time_zones: dict[str, str]
+    tags: dict[str, tuple[str, ...]]
+
+    def update_profiles(self, profiles: Mapping[str, StoreProfile]) -> dict[str, StoreProfile]:
+        """Return the profiles that the file changes. A store that `profiles` lacks has the empty one."""
+        updated = {}
+        for store_id in self.time_zones or self.tags:
+            old = profiles.get(store_id, EMPTY_PROFILE)
+            new = StoreProfile(self.time_zones.get(store_id, old.time_zone), self.tags.get(store_id, old.tags))
+            if new != old:
+                updated[store_id] = new
+        return updated
+
+
 def read_stores(path: Path, options: CsvOptions) -> dict[str, str]:
     """Return each store's segment by store ID, in the order of the file."""
-    table = read_columns(path, _STORE_COLUMNS, options, MAX_STORE_COUNT)
-    keys = KeyColumn("store_id")
-    segments = dict(table.parse_rows(lambda row: (keys.parse_key(row), row.parse_cell("segment", parse_identifier))))
-    segments = unify_segments(path, segments)
+    return read_store_file(path, options).segments
+
+
+def read_store_file(path: Path, options: CsvOptions) -> StoreFile:
+    table = read_columns(path, _STORE_COLUMNS, options, MAX_STORE_COUNT, key_column_count=2)
+    keys, time_zones, tags = KeyColumn("store_id"), {}, {}
+
+    def parse_row(row: Row) -> tuple[str, str]:
+        store_id = keys.parse_key(row)
+        if "time_zone" in row.cells:
+            time_zones[store_id] = row.parse_cell("time_zone", _parse_time_zone)
+        if "tags" in row.cells:
+            tags[store_id] = row.parse_cell("tags", _parse_tags)
+        return store_id, row.parse_cell("segment", parse_identifier)
+
+    segments = unify_segments(path, dict(table.parse_rows(parse_row)))
     if (segment_count := len(set(segments.values()))) > MAX_SEGMENT_COUNT:
         raise InputError(f"{path}: {segment_count:,} different segments; the limit is {MAX_SEGMENT_COUNT}")
-    return segments
+    return StoreFile(segments, time_zones, tags)
+
+
+def _parse_time_zone(text: str) -> str:
+    if text and not is_iana_name(text):
+        raise ValueError("is not an IANA time zone such as Europe/Berlin or America/New_York")
+    if text in ("EST", "MST", "HST"):
+        raise ValueError("never has daylight saving time; name the zone like America/New_York or America/Phoenix")
+    return text
 
 
 def unify_segments(path: Path, segments: Mapping[str, str], existing: Collection[str] = ()) -> dict[str, str]:
@@ -113,6 +177,9 @@ def read_offer_updates(
             "or rename it to segments to serve the offers only there"
         )
     parser = _OfferParser(table.rows, options, listed or ())
+    for column in _CAP_COLUMNS:
+        if column.name in table.titles and not any(row.cells[column.name] for row in table.rows):
+            logger.warning("%s: the column %s is empty, and this version enforces no caps", path, column.name)
     return table.parse_rows(parser.parse_offer), parser.list_absent_fields(table.titles)
 
 
@@ -145,37 +212,53 @@ class _OfferParser:
         self._amounts = AmountParser((row.cells.get("value", "") for row in rows), options.decimal_mark)
         time_texts = (row.cells.get(name, "") for row in rows for name in ("start", "end"))
         times = TimeParser(time_texts, options.date_order, options.time_zone)
+        self._times = times
         self._fields: dict[str, tuple[str, Callable[[str], Any]]] = {
             "name": ("name", lambda text: parse_text(text, MAX_NAME_LENGTH)),
             "value": ("value", self._parse_value),
-            "start": ("start_s", lambda text: times.parse_start_s(text) if text else 0.0),
-            "end": ("end_s", lambda text: times.parse_end_s(text) if text else None),
             "outcome_window_s": ("outcome_window_s", _parse_outcome_window_s),
             "max_view_age_s": ("max_view_age_s", _parse_max_view_age_s),
-            "segments": ("segments", _parse_segments),
+            "segments": ("segments", lambda text: _parse_list(text, "segments", MAX_SEGMENT_COUNT)),
             "prior_rate": ("prior_rate", lambda text: parse_rate(text) if text else None),
+            "payload": ("payload", parse_payload),
+            "tags": ("tags", _parse_tags),
+            "store_ids": ("store_ids", lambda text: _parse_list(text, "stores", MAX_LISTED_STORE_COUNT)),
         }
-        """The field of `Offer` and its parser, by column name."""
+        """The field of `Offer` and its parser, by column name. Each date sets two other fields."""
 
     def list_absent_fields(self, column_names: Collection[str]) -> tuple[str, ...]:
-        return ("is_paused", *(field for name, (field, _) in self._fields.items() if name not in column_names))
+        dates = (
+            f"{prefix}{name}_s" for name in ("start", "end") if name not in column_names for prefix in ("", "local_")
+        )
+        return ("is_paused", *dates, *(field for name, (field, _) in self._fields.items() if name not in column_names))
 
     def parse_offer(self, row: Row) -> Offer:
         offer_id = self._keys.parse_key(row)
         if offer_id not in self._listed and not {"name", "value"} <= row.cells.keys():
             raise ValueError(f"offer_id {offer_id!r} is not in the catalogue, so it needs the columns name and value")
+        for column in _CAP_COLUMNS:
+            row.parse_cell(column.name, _refuse_cap)
         return self._update_offer(self._listed.get(offer_id, Offer(offer_id)), row)
 
     def parse_period(self, row: Row) -> tuple[float, float | None]:
         period = self._update_offer(Offer(""), row)
+        if period.has_local_dates:
+            raise ValueError("only an offer's dates can be local; give --time-zone an IANA name, or add an offset")
         return period.start_s, period.end_s
 
     def _update_offer(self, offer: Offer, row: Row) -> Offer:
         fields = msgspec.structs.asdict(offer) | {
             field: row.parse_cell(name, parse) for name, (field, parse) in self._fields.items() if name in row.cells
         }
-        if fields["end_s"] is not None and fields["end_s"] <= fields["start_s"]:
-            start, end = (row.cells.get(name) or format_time(fields[f"{name}_s"]) for name in ("start", "end"))
+        for name in (name for name in ("start", "end") if name in row.cells):
+            parse_time = functools.partial(self._times.parse_offer_time, is_end=name == "end")
+            fields[f"{name}_s"], fields[f"local_{name}_s"] = row.parse_cell(name, parse_time)
+        fields["start_s"] = fields["start_s"] or 0.0
+        if (fields["local_end_s"] or fields["end_s"] or math.inf) <= (fields["local_start_s"] or fields["start_s"]):
+            start, end = (
+                row.cells.get(name) or format_offer_time(fields[f"{name}_s"], fields[f"local_{name}_s"])
+                for name in ("start", "end")
+            )
             raise ValueError(f"end {end!r} is not after start {start!r}; correct one of them")
         return Offer(**fields)
 
@@ -200,20 +283,35 @@ def _parse_max_view_age_s(text: str) -> float | None:
     return age_s
 
 
-def _parse_segments(text: str) -> tuple[str, ...]:
+def _parse_list(text: str, noun: str, max_count: int) -> tuple[str, ...]:
     names = set(parse_identifiers(text))
-    if len(names) > MAX_SEGMENT_COUNT:
-        raise ValueError(f"names {len(names):,} segments; the limit is {MAX_SEGMENT_COUNT}")
+    if len(names) > max_count:
+        raise ValueError(f"names {len(names):,} {noun}; the limit is {max_count:,}")
     return tuple(sorted(names))
 
 
-def read_columns(path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int) -> Table:
+def _parse_tags(text: str) -> tuple[str, ...]:
+    """Tags are lowercased, so that two files need not agree on case."""
+    return _parse_list(text.lower(), "tags", MAX_TAG_COUNT)
+
+
+def _refuse_cap(text: str) -> None:
+    if text:
+        raise ValueError(
+            "would not be enforced, because this version has no caps; empty the cell to serve the offer without one"
+        )
+
+
+def read_columns(
+    path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int, key_column_count: int = 3
+) -> Table:
+    """A row of data fills the first `key_column_count` columns."""
     table = read_table(path, columns, options.encoding, max_row_count)
-    _check_titles(table, [column for column in columns[:3] if column.name in table.titles])
+    _check_titles(table, [column for column in columns[:key_column_count] if column.name in table.titles])
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)
         logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)
-    key, *other_cells = (table.rows[-1].cells.get(column.name, "") for column in columns[:3])
+    key, *other_cells = (table.rows[-1].cells.get(column.name, "") for column in columns[:key_column_count])
     if len(table.rows) > 1 and is_total_label(key) and not all(other_cells):  # A complete row may be data.
         logger.warning("%s, line %d: ignoring the totals row", path, table.rows.pop().line_number)
     return table

@@ -4,7 +4,7 @@ import csv
 import io
 import re
 import unicodedata
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
@@ -34,6 +34,8 @@ class Column:
     aliases: tuple[str, ...] = ()
     is_required: bool = True
     is_numeric: bool = False
+    is_verbatim: bool = False
+    """Whether its cells keep their characters and their inner white space."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,7 +87,8 @@ def read_table(
     """Read the rows below the first line that names every required column. Blank rows are skipped."""
     lines = io.StringIO(_read_text(path, encoding), newline=None).readlines()
     header_index, delimiter = _find_header(path, lines, columns)
-    records = _read_records(path, lines, header_index, delimiter)
+    verbatim_indexes: set[int] = set()
+    records = _read_records(path, lines, header_index, delimiter, verbatim_indexes)
     header_line_number, header = next(records)
     indexes = _map_columns(header, columns)
     for name, column_indexes in indexes.items():
@@ -93,6 +96,7 @@ def read_table(
             titles = " and ".join(repr(header[index]) for index in column_indexes)
             raise InputError(f"{path}, line {header_line_number}: columns {titles} both mean {name}; keep one")
     used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
+    verbatim_indexes.update(used[column.name] for column in columns if column.is_verbatim and column.name in used)
     titled_count = max(index for index, title in enumerate(header) if title) + 1
     last_index = max(index for index, title in enumerate(header) if title.strip(_DELIMITERS))
     if last_index in used.values() and (last_title := header[last_index]).endswith(tuple(_DELIMITERS)):
@@ -231,14 +235,27 @@ def _normalize_title(title: str) -> str:
     return re.sub(r"[^\w%\u2030\u00a2]|_", "", title).casefold()
 
 
-def _read_records(path: Path, lines: Sequence[str], start: int, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    """Yield each record's first line number and its cells, in NFC and with runs of white space collapsed."""
+def _read_records(
+    path: Path, lines: Sequence[str], start: int, delimiter: str, verbatim_indexes: Container[int]
+) -> Iterator[tuple[int, list[str]]]:
+    """Yield each record's first line number and its cells, in NFC and with runs of white space collapsed.
+
+    The cells at `verbatim_indexes` lose only the white space at the end of each line, and before an opening quote.
+    """
     stripped_lines = (line.rstrip() + "\n" for line in lines[start:])
     reader = csv.reader(stripped_lines, delimiter=delimiter, skipinitialspace=True, strict=True)
     line_number = start + 1
     try:
         for cells in reader:
-            yield line_number, [" ".join(unicodedata.normalize("NFC", cell).split()) for cell in cells]
+            yield (
+                line_number,
+                [
+                    cell
+                    if index in verbatim_indexes and cell.strip()
+                    else " ".join(unicodedata.normalize("NFC", cell).split())
+                    for index, cell in enumerate(cells)
+                ],
+            )
             line_number = start + reader.line_num + 1
     except csv.Error as error:
         raise InputError(

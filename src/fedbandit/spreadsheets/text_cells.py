@@ -3,7 +3,7 @@
 import re
 from collections.abc import Iterable
 
-from fedbandit.protocol.limits import MAX_ID_LENGTH
+from fedbandit.protocol.limits import MAX_ID_LENGTH, MAX_PAYLOAD_LENGTH
 from fedbandit.spreadsheets.table import Row
 
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[Ee]\+\d+")
@@ -13,6 +13,7 @@ _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
 _LIST_ITEM = re.compile(r'[,;|]\s*("(?:[^"]|"")*"(?=\s*(?:[,;|]|$))|[^,;|]*)')
 _LIST_SYNTAX = re.compile('[,;|"]')
+_SURROGATE = re.compile(r"[\ud800-\udfff]")
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
@@ -28,6 +29,16 @@ def parse_text(text: str, max_length: int) -> str:
     return text
 
 
+def parse_payload(text: str) -> str:
+    if len(text) > MAX_PAYLOAD_LENGTH:
+        raise ValueError(f"has {len(text):,} characters; the limit is {MAX_PAYLOAD_LENGTH:,}")
+    if _SURROGATE.search(text):
+        raise ValueError("is not valid Unicode")
+    if _ROUNDED_NUMBER.fullmatch(text):
+        raise ValueError("was rounded by the spreadsheet program; format the column as text and enter it again")
+    return text
+
+
 def parse_identifier(text: str) -> str:
     parse_text(text, MAX_ID_LENGTH)
     if not text.isprintable():
@@ -38,12 +49,16 @@ def parse_identifier(text: str) -> str:
 
 
 def parse_identifiers(text: str) -> list[str]:
+    return list(map(parse_identifier, split_identifiers(text)))
+
+
+def split_identifiers(text: str) -> tuple[str, ...]:
     """Split at each `,`, `;` and `|`, except in an identifier that is quoted as by `format_identifiers`."""
     identifiers = []
     for item in map(str.strip, _LIST_ITEM.findall(f"|{text}") if text else ()):
         unquoted = item[1:-1].replace('""', '"')
-        identifiers.append(parse_identifier(unquoted if format_identifiers([unquoted]) == item else item))
-    return identifiers
+        identifiers.append(unquoted if format_identifiers([unquoted]) == item else item)
+    return tuple(identifiers)
 
 
 def format_identifiers(identifiers: Iterable[str]) -> str:

@@ -3,15 +3,18 @@
 import contextlib
 import re
 from collections.abc import Iterable
-from datetime import UTC, date, datetime, time, timedelta, tzinfo
+from datetime import UTC, date, datetime, time, timedelta, timezone, tzinfo
 
 DATE_ORDERS = ("dmy", "mdy", "ymd")
+LOCAL_TIME = timezone(timedelta(), "local")
+"""Stands for each store's own time zone. Compare it by identity, because it equals `UTC`."""
 
 _TIMESTAMP = re.compile(
     r"(?P<date>.+?)(?:(?:T|,? )(?P<hour>\d{1,2}):(?P<rest>\d\d(?::\d\d(?:[.,]\d{1,9})?)?)"
     r" ?(?P<meridiem>[AP]M)? ?(?P<offset>Z|UTC|[+-]\d\d(?::?\d\d)?)?)?",
     re.IGNORECASE,
 )
+_LOCAL_SUFFIX = re.compile(r" local( time)?$", re.IGNORECASE)
 _NUMERIC_DATE = re.compile(r"(\d{1,4})([-/.]) ?(\d{1,2})\2 ?(\d{1,4})")
 _MONTH_NAME_FORMATS = [
     f"{weekday}{day_and_month} {year}"
@@ -27,29 +30,41 @@ class TimeParser:
     def __init__(self, texts: Iterable[str], date_order: str | None, time_zone: tzinfo) -> None:
         self._date_order = date_order
         self._time_zone = time_zone
-        matches = filter(None, map(_TIMESTAMP.fullmatch, set(texts)))
+        matches = filter(None, (_TIMESTAMP.fullmatch(_LOCAL_SUFFIX.sub("", text)) for text in set(texts)))
         dates = (match["date"] for match in matches if not re.match(r"\d{4}", match["date"]))
         self._proven_orders = {orders[0] for orders in map(_list_possible_orders, dates) if len(orders) == 1}
 
     def parse_start_s(self, text: str) -> float:
         """Return the Unix time. A date without a time means the start of that day."""
-        return self._parse_time_s(text, timedelta())
+        return self._parse_time_s(text, timedelta(), self._time_zone)
 
     def parse_end_s(self, text: str) -> float:
         """Return the Unix time. A date without a time includes that whole day."""
-        return self._parse_time_s(text, timedelta(days=1))
+        return self._parse_time_s(text, timedelta(days=1), self._time_zone)
 
-    def _parse_time_s(self, text: str, date_offset: timedelta) -> float:
+    def parse_offer_time(self, text: str, *, is_end: bool) -> tuple[float | None, float | None]:
+        """Return a Unix time and a local time, of which at most one is set. The suffix "local" makes it the latter."""
+        if not text:
+            return None, None
+        text, suffix_count = _LOCAL_SUFFIX.subn("", text)
+        has_offset = (match := _TIMESTAMP.fullmatch(text)) is not None and match["offset"] is not None
+        if suffix_count and has_offset:
+            raise ValueError("has both an offset and the word local; remove one")
+        is_local = suffix_count or (self._time_zone is LOCAL_TIME and not has_offset)
+        time_s = self._parse_time_s(text, timedelta(days=is_end), UTC if is_local else self._time_zone)
+        return (None, time_s) if is_local else (time_s, None)
+
+    def _parse_time_s(self, text: str, date_offset: timedelta, time_zone: tzinfo) -> float:
         match = _TIMESTAMP.fullmatch(text)
         day = self._parse_date(match["date"] if match else text)
         if not 1971 <= day.year <= 4999:
             raise ValueError("is outside the years 1971 to 4999; leave the cell empty for no limit")
         if match is None or match["hour"] is None:
-            return datetime.combine(day + date_offset, time(), self._time_zone).timestamp()
+            return datetime.combine(day + date_offset, time(), time_zone).timestamp()
         time_of_day = _parse_time_of_day(match)
-        moment = datetime.combine(day, time_of_day, time_of_day.tzinfo or self._time_zone)
+        moment = datetime.combine(day, time_of_day, time_of_day.tzinfo or time_zone)
         if moment.utcoffset() != moment.replace(fold=1).utcoffset():
-            raise ValueError(f"is skipped or repeated by a clock change in {self._time_zone}; add an offset (+01:00)")
+            raise ValueError(f"is skipped or repeated by a clock change in {time_zone}; add an offset (+01:00)")
         return moment.timestamp()
 
     def _parse_date(self, text: str) -> date:
@@ -81,6 +96,13 @@ class TimeParser:
 
 def format_time(time_s: float) -> str:
     return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def format_offer_time(time_s: float | None, local_s: float | None) -> str | None:
+    """The inverse of `parse_offer_time`."""
+    if local_s is not None:
+        return format_time(local_s).replace("Z", " local")
+    return format_time(time_s) if time_s else None
 
 
 def _parse_time_of_day(match: re.Match[str]) -> time:

@@ -19,7 +19,7 @@ from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.protocol.store_config import PrivacyConfig
-from fedbandit.spreadsheets.readers import CsvOptions, read_offers, read_stores
+from fedbandit.spreadsheets.readers import CsvOptions, StoreFile, read_offers, read_store_file
 
 DEFAULT_PORT = 8440
 _RENEWAL_ADVICE = (
@@ -84,7 +84,8 @@ def command(
         upload_interval_s=upload_interval_s,
         aggregator=load_toml(link_path, AggregatorLink) if link_path else None,
     )
-    deployment = create_deployment(directory, options, read_stores(stores_path, csv_options) if stores_path else {})
+    stores = read_store_file(stores_path, csv_options) if stores_path else StoreFile({}, {}, {})
+    deployment = create_deployment(directory, options, stores.segments, profiles=stores.update_profiles({}))
     for path, url in zip(deployment.replica_config_paths, deployment.admin_config.replica_urls, strict=True):
         click.echo(f"Replica at {url}: {path}")
     click.echo(f"Admin token: {deployment.admin_config_path}")

@@ -13,6 +13,7 @@ from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, sessi
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options, add_date_options
 from fedbandit.cli.offer_results import list_campaigns, rank_offers
 from fedbandit.cli.output import json_option, print_table, write_json
+from fedbandit.cli.profile_warnings import warn_about_time_zones
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import (
     format_minute,
@@ -23,10 +24,12 @@ from fedbandit.coordinator.operator_changes.changes import (
     ChangeSummary,
     RetireOffers,
     SetCampaign,
+    SetLevelLifts,
     UpdateOffers,
 )
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_LEVEL_LIFT, MIN_LEVEL_LIFT
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offer_updates, read_offers
 
 _END_HELP = "A date without a time includes that whole day."
@@ -48,9 +51,9 @@ def command() -> None:
 def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions) -> None:
     """Show how a CSV file is read. Needs no cluster.
 
-    Columns: offer_id, name, value, and optionally start, end, outcome_window_s, max_view_age_s, segments and
-    prior_rate.
-    An end date without a time includes that whole day.
+    Columns: offer_id, name, value, and optionally start, end, outcome_window_s, max_view_age_s, segments, tags,
+    store_ids, prior_rate and payload. An end date without a time includes that whole day. A date such as
+    "2027-03-01 local" is in each store's time zone.
     """
     _report_offers([describe_offer(offer) for offer in read_offers(csv_path, csv_options)], json_path)
 
@@ -62,7 +65,9 @@ def list_offers(session: AdminSession, json_path: Path | None) -> None:
     """Show the catalogue."""
     time_s, catalogue = session.client.get_status().time_s, session.client.get_catalogue()
     rows = [describe_offer(offer) | {"state": get_offer_state(offer, catalogue, time_s)} for offer in catalogue.offers]
-    _report_offers(rows, json_path)
+    _report_offers(rows, json_path, level_lifts=catalogue.level_lifts)
+    if catalogue.level_lifts:
+        click.echo(_describe_level_lifts(catalogue.level_lifts))
 
 
 command.add_command(rank_offers)
@@ -96,6 +101,9 @@ def import_offers(
 @click.option("--outcome-window", "outcome_window_s", default="30", show_default=True, help="Such as 30, 2h or 7d.")
 @click.option("--max-view-age", "max_view_age_s", default="", help="Withhold it in a store whose view is older: 12h.")
 @click.option("--segments", default="", help="Serve it only in these segments, separated by commas.")
+@click.option("--tags", default="", help="Serve it only in stores with one of these tags, or in those of --store-ids.")
+@click.option("--store-ids", default="", help="Separated by commas.")
+@click.option("--payload", default="", help="Text that each decision returns, such as what a terminal prints.")
 @click.option("--prior-rate", default="", metavar="RATE", help="The expected redemption rate, such as 4.5%.")
 @add_date_options
 @session_option
@@ -170,10 +178,36 @@ def set_campaign(start: str, end: str, date_order: str | None, time_zone: tzinfo
         click.echo("Warning: that end has passed, so no offer is served.", err=True)
 
 
-def _report_offers(rows: list[dict[str, object]], json_path: Path | None) -> None:
+@command.command("set-level-lifts", context_settings={"ignore_unknown_options": True})
+@click.argument("level_lifts", metavar="LIFT...", nargs=-1, type=float)
+@click.option("--clear", is_flag=True, help="Remove them.")
+@session_option
+def set_level_lifts(level_lifts: tuple[float, ...], clear: bool, session: AdminSession) -> None:
+    """Set the expected redemption rates of the match levels from 0 on, relative to each other, such as 1 2 4 8.
+
+    Stores start from them, and evidence overrules them.
+    """
+    if bool(level_lifts) == clear:
+        raise InputError("give either lifts or --clear")
+    if len(level_lifts) > MATCH_LEVEL_COUNT:
+        raise InputError(f"{len(level_lifts)} lifts were given, but the match levels are 0 to {MATCH_LEVEL_COUNT - 1}")
+    for level, lift in enumerate(level_lifts):
+        if not MIN_LEVEL_LIFT <= lift <= MAX_LEVEL_LIFT:
+            raise InputError(
+                f"the lift {lift:g} of level {level} must be from {MIN_LEVEL_LIFT:g} to {MAX_LEVEL_LIFT:g}"
+            )
+    session.apply_change(SetLevelLifts(level_lifts))
+    click.echo(_describe_level_lifts(level_lifts))
+
+
+def _describe_level_lifts(level_lifts: Sequence[float]) -> str:
+    return f"Initial lifts of the match levels: {' '.join(f'{lift:g}' for lift in level_lifts) or 'none'}."
+
+
+def _report_offers(rows: list[dict[str, object]], json_path: Path | None, **other_fields: object) -> None:
     titles = [title for title in rows[0] if any(row[title] is not None for row in rows)] if rows else ["no offers"]
     print_table(titles, ([row[title] for title in titles] for row in rows))
-    write_json(json_path, {"offers": rows})
+    write_json(json_path, {"offers": rows} | other_fields)
 
 
 def _upsert_offers(
@@ -204,6 +238,8 @@ def _upsert_offers(
     else:
         _report_change(session, summary)
         _warn_about_unserved_offers(session, {offer_id for action, offer_id, _ in differences if action == "add"})
+        if differences:
+            warn_about_time_zones(session)
 
 
 def _warn_about_unserved_offers(session: AdminSession, offer_ids: Collection[str]) -> None:

@@ -14,6 +14,7 @@ from fedbandit.admin.store_urls import check_store_url
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
+from fedbandit.cli.profile_warnings import warn_about_time_zones, warn_about_unused_tags
 from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_store, format_budget
@@ -26,7 +27,7 @@ from fedbandit.coordinator.operator_changes.changes import (
 )
 from fedbandit.protocol import limits
 from fedbandit.protocol.errors import InputError
-from fedbandit.spreadsheets.readers import CsvOptions, read_stores, unify_segments
+from fedbandit.spreadsheets.readers import CsvOptions, read_store_file, unify_segments
 
 MAX_PRINTED_CHANGE_COUNT = 20
 
@@ -48,12 +49,14 @@ def command() -> None:
 def import_stores(
     csv_path: Path, session: AdminSession, is_dry_run: bool, json_path: Path | None, encoding: str
 ) -> None:
-    """Enrol the new stores of a CSV file and update segments: all or none, or above 25,000 in parts.
+    """Enrol the new stores of a CSV file and update the others: all or none, or above 25,000 in parts.
 
-    Columns: store_id, segment. Writes stores/STORE_ID/store.toml beside admin.toml for each listed store that has
-    none. Enrolled stores keep their token and their budget. Repeat the command if it was interrupted.
+    Columns: store_id, segment, and optionally time_zone and tags, which stay as they are without their column.
+    Writes stores/STORE_ID/store.toml beside admin.toml for each listed store that has none. Enrolled stores keep
+    their token and their budget. Repeat the command if it was interrupted.
     """
-    segments = read_stores(csv_path, CsvOptions(encoding))
+    store_file = read_store_file(csv_path, CsvOptions(encoding))
+    segments = store_file.segments
     plan, populated = stores.StoreImport({}, {}, 0, []), set[str]()
     budget = convert_to_budget(session.client.config.privacy)
 
@@ -62,11 +65,12 @@ def import_stores(
         budget = status.default_budget or budget
         enrolled = session.client.get_stores()
         unified = unify_segments(csv_path, segments, {record.segment for record in enrolled})
-        remaining = stores.plan_import(unified, enrolled)
-        if len(plan.added) + len(plan.moved) <= limits.MAX_STORES_PER_CHANGE:  # Otherwise parts of it can be applied.
+        remaining = stores.plan_import(unified, enrolled, store_file.update_profiles(stores.list_profiles(enrolled)))
+        # Parts of a larger plan can be applied already.
+        if len(plan.added) + len(plan.moved) + len(plan.updated_ids) <= limits.MAX_STORES_PER_CHANGE:
             plan = remaining
         populated = {*unified.values(), *(record.segment for record in enrolled if record.store_id not in unified)}
-        return stores.prepare_import(session, remaining, budget, is_dry_run=is_dry_run)
+        return stores.prepare_import(session, remaining, unified, budget, is_dry_run=is_dry_run)
 
     session.run_transaction(plan_change)
     _print_changes(plan)
@@ -74,6 +78,8 @@ def import_stores(
         f"{'Dry run, nothing was changed. ' if is_dry_run else ''}Stores: {len(plan.added):,} added, "
         f"{len(plan.moved):,} moved, {plan.unchanged_count:,} unchanged, {len(plan.absent_ids):,} not in the file."
     )
+    if plan.profiles:
+        click.echo(f"Stores with a new time zone or new tags: {len(plan.profiles):,}.")
     if plan.added:
         click.echo(f"Budget of new stores: {format_budget(budget)}.")
     for offer in session.client.get_catalogue().offers:
@@ -81,6 +87,9 @@ def import_stores(
             click.echo(
                 f"Warning: offer {offer.offer_id!r} is limited to segments without stores: {empty_names}", err=True
             )
+    if not is_dry_run:
+        warn_about_time_zones(session)
+        warn_about_unused_tags(session)
     if not is_dry_run and (store_ids := plan.added.keys() | stores.list_ids_without_file(session, segments)):
         records = [record for record in session.client.get_stores() if record.store_id in store_ids]
         if unconfirmed_count := _write_configs(session, records).unconfirmed_count:
@@ -265,8 +274,12 @@ def _get_stores(session: AdminSession, store_ids: Sequence[str]) -> list[schema.
 def _print_changes(plan: stores.StoreImport) -> None:
     rows = [("move", store_id, f"{old} -> {new}") for store_id, (old, new) in plan.moved.items()]
     rows += [("add", store_id, segment) for store_id, segment in plan.added.items()]
+    rows += [
+        ("set", store_id, f"time_zone {profile.time_zone or 'none'}, tags {'|'.join(profile.tags) or 'none'}")
+        for store_id, profile in plan.profiles.items()
+    ]
     if rows:
-        print_table(("action", "store_id", "segment"), rows[:MAX_PRINTED_CHANGE_COUNT])
+        print_table(("action", "store_id", "detail" if plan.profiles else "segment"), rows[:MAX_PRINTED_CHANGE_COUNT])
     if len(rows) > MAX_PRINTED_CHANGE_COUNT:
         click.echo(f"... and {len(rows) - MAX_PRINTED_CHANGE_COUNT:,} more; --json FILE lists all.")
 

@@ -12,12 +12,13 @@ from typing import NamedTuple
 from fedbandit.client.offers.views import DecodedView, ReceivedCatalogue, ReceivedModel
 from fedbandit.learning.view.model import FORMAT_VERSION as MODEL_FORMAT
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
-from fedbandit.protocol.codec import decompress_bytes, encode_message
+from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT, encode_catalogue
+from fedbandit.protocol.codec import decompress_bytes
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
 from fedbandit.protocol.offer_state import apply_offer_state
 from fedbandit.protocol.patches import apply_patch
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, compute_profile_tag
 from fedbandit.protocol.view import (
     MAX_PART_BYTES,
     MIN_PART_BYTES,
@@ -42,7 +43,8 @@ class Reception(NamedTuple):
 class ViewReceiver:
     """Its attributes are immutable values, so a shallow copy is independent."""
 
-    def __init__(self, initial_catalogue: Catalogue, view: DecodedView | None) -> None:
+    def __init__(self, initial_catalogue: Catalogue, view: DecodedView | None, store_id: str = "") -> None:
+        self._store_id, self._profile = store_id, EMPTY_PROFILE if view is None else view.profile
         self.decoded_byte_count = 0
         """The total size of what it has decompressed or patched, which a reply's size does not bound."""
         self._version = ViewVersion(0, 0) if view is None else view.version
@@ -51,7 +53,7 @@ class ViewReceiver:
         self._notice_witness: Witness | None = None
         self._catalogue: ReceivedCatalogue | None = None
         self._model: ReceivedModel | None = None
-        self._served, self._served_epoch = initial_catalogue, 0
+        self._served, self._served_epoch = initial_catalogue.limit_to_profile(store_id, EMPTY_PROFILE), 0
         self._allowed: Catalogue | None = None
         self._offer_state_tag = self._patch_tag = self._patch = b""
         self._max_part_bytes = MAX_PART_BYTES
@@ -60,9 +62,7 @@ class ViewReceiver:
             self._catalogue, self._model = view.received_catalogue, view.received_model
             self.accept_view(view)
         elif initial_catalogue.offers:  # As a base, they spare a chain's first contacts the whole catalogue.
-            self._catalogue = ReceivedCatalogue(
-                Section.from_bytes(encode_message(initial_catalogue)), initial_catalogue
-            )
+            self._catalogue = ReceivedCatalogue(Section.from_bytes(encode_catalogue(initial_catalogue)), self._served)
 
     def build_known_sections(self, time_correction_number: int | None = None) -> KnownSections:
         return KnownSections(
@@ -79,6 +79,7 @@ class ViewReceiver:
             time_correction_number=time_correction_number,
             witness=self._witness,
             notice_witness=self._notice_witness,
+            profile_tag=compute_profile_tag(self._profile),
             urls_tag=compute_urls_tag(self._store_urls),
         )
 
@@ -103,11 +104,14 @@ class ViewReceiver:
         self._witness = self._witness if is_notice else view.witness
         if view.store_urls is not None:
             self._store_urls = view.store_urls
+        if view.profile is not None and view.profile != self._profile:
+            self._set_profile(view.profile)
         if view.offer_state is not None:
             self._allowed = apply_offer_state(self._served, self._decompress_section(view.offer_state))
+            self._allowed = self._allowed.limit_to_profile(self._store_id, self._profile)
             self._offer_state_tag = compute_tag(view.offer_state)
         if view.catalogue is not None:
-            self._catalogue = ReceivedCatalogue.decode(view.catalogue)
+            self._catalogue = ReceivedCatalogue.decode(view.catalogue, self._store_id, self._profile)
         elif view.patch_part is not None:
             self._receive_part(view.patch_part)
         elif view.lacks_catalogue and view.offer_state is None:
@@ -130,6 +134,14 @@ class ViewReceiver:
         )
         return Reception(decoded_view, self._allowed)
 
+    def _set_profile(self, profile: StoreProfile) -> None:
+        self._profile = profile
+        if self._allowed is not None:
+            self._allowed = self._allowed.limit_to_profile(self._store_id, profile)
+        if self._catalogue is not None:
+            self.decoded_byte_count += len(encoded := self._catalogue.section.encoded)
+            self._catalogue = ReceivedCatalogue.decode(encoded, self._store_id, profile)
+
     def _receive_part(self, part: PatchPart) -> None:
         """After an error, the next request asks for the patch from its start."""
         received = self._patch if part.offset and part.patch_tag == self._patch_tag else b""
@@ -145,7 +157,7 @@ class ViewReceiver:
         base = b"" if self._catalogue is None else self._catalogue.section.encoded
         encoded = apply_patch(base, self._decompress_section(patch))
         self.decoded_byte_count += len(encoded)
-        self._catalogue = ReceivedCatalogue.decode(encoded)
+        self._catalogue = ReceivedCatalogue.decode(encoded, self._store_id, self._profile)
 
     def _decompress_section(self, compressed: bytes) -> bytes:
         content = decompress_bytes(compressed, MAX_REPLY_BYTES)

@@ -11,6 +11,7 @@ from fedbandit.learning.view.published import decode_published_model
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.catalogue_formats import decode_catalogue
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, compute_profile_tag
 from fedbandit.protocol.view import Section as ViewSection
 from fedbandit.protocol.view import ViewVersion, Witness
 
@@ -22,17 +23,21 @@ class _ViewRecord(msgspec.Struct, frozen=True, array_like=True):
     confirmed_s: float
     witness: Witness | None = None
     store_urls: bytes = b""
+    profile: StoreProfile = EMPTY_PROFILE
 
 
 @dataclass(frozen=True, slots=True)
 class ReceivedCatalogue:
     section: ViewSection
     catalogue: Catalogue
+    """As this store serves it, with `profile`."""
+    profile: StoreProfile = EMPTY_PROFILE
 
     @classmethod
-    def decode(cls, encoded: bytes) -> Self:
+    def decode(cls, encoded: bytes, store_id: str, profile: StoreProfile) -> Self:
         """Raises `ProtocolError`."""
-        return cls(ViewSection.from_bytes(encoded), decode_catalogue(encoded))
+        catalogue = decode_catalogue(encoded).limit_to_profile(store_id, profile)
+        return cls(ViewSection.from_bytes(encoded), catalogue, profile)
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,8 +67,12 @@ class DecodedView:
     store_urls: bytes = b""
 
     @property
-    def tags(self) -> tuple[bytes, bytes]:
-        return self.received_catalogue.section.tag, self.received_model.section.tag
+    def tags(self) -> tuple[bytes, bytes, bytes]:
+        return self.received_catalogue.section.tag, self.received_model.section.tag, compute_profile_tag(self.profile)
+
+    @property
+    def profile(self) -> StoreProfile:
+        return self.received_catalogue.profile
 
     @property
     def catalogue(self) -> Catalogue:
@@ -87,7 +96,8 @@ class LatestCatalogue(msgspec.Struct, frozen=True, array_like=True):
 
 def save_view(view: DecodedView, previous: DecodedView | None, unsaved: Records) -> None:
     """`previous` is the last view that was saved."""
-    unsaved.put_section(Section.VIEW, _ViewRecord(view.version, None, view.confirmed_s, view.witness, view.store_urls))
+    record = _ViewRecord(view.version, None, view.confirmed_s, view.witness, view.store_urls, view.profile)
+    unsaved.put_section(Section.VIEW, record)
     unsaved.delete_row(Table.SECTIONS, Section.LATEST_CATALOGUE)
     if previous is None or view.received_catalogue is not previous.received_catalogue:
         unsaved.put_section(Section.CATALOGUE, view.received_catalogue.section.encoded)
@@ -102,7 +112,8 @@ def load_view(saved: Records) -> DecodedView | None:
     catalogue, estimates = (saved.decode_section(each, bytes) for each in (Section.CATALOGUE, Section.MODEL))
     if catalogue is None or estimates is None:
         raise ProtocolError("the saved view lacks its catalogue or its model")
-    sections = ReceivedCatalogue.decode(catalogue), ReceivedModel.decode(estimates)
+    store_id = saved.decode_section(Section.STORE_ID, str) or ""
+    sections = ReceivedCatalogue.decode(catalogue, store_id, record.profile), ReceivedModel.decode(estimates)
     return DecodedView(record.version, record.confirmed_s, *sections, record.witness, record.store_urls)
 
 

@@ -107,7 +107,7 @@ class Synchronizer:
         self._discard_evidence = discard_evidence
         self._is_budget_exhausted = is_budget_exhausted
         self.view = view
-        self.receiver = ViewReceiver(initial_catalogue, view)
+        self.receiver = ViewReceiver(initial_catalogue, view, store_id)
         self.latest_catalogue = latest_catalogue
         self.last_error: str | None = None
         self.is_online = False

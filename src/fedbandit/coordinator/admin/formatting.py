@@ -40,6 +40,8 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
     contact_s = record.last_contact_s
     return {
         "segment": record.segment,
+        "time zone": record.time_zone or "-",
+        "tags": record.tags or "-",
         "last contact": "never" if contact_s is None else f"{format_duration(time_s - contact_s)} ago",
         "client": record.client_version or "-",
         "offers": "current" if record.has_current_catalogue else "outdated",
@@ -96,6 +98,7 @@ def format_probability(probability: float) -> str:
 def get_offer_state(offer: Offer, catalogue: Catalogue, time_s: float) -> str:
     """`offer` and `catalogue` are the operator's, because `limit_to_campaign` encodes an empty period as a pause."""
     period = catalogue.campaign_start_s, catalogue.campaign_end_s
+    offer = catalogue.limit_to_time_zones(offer)
     served = offer.limit_period(*period) if catalogue.limits_offers else offer
     if served.is_active(time_s):
         return "active"

@@ -4,8 +4,9 @@ Only the present depends on today's catalogue and stores. Everything else comes 
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from types import MappingProxyType
 from typing import NamedTuple
 
 import msgspec
@@ -22,7 +23,7 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.estimation.summary import INTERVAL_SD
 from fedbandit.learning.view.delay import get_window_classes
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, ServedShares
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 
@@ -40,6 +41,7 @@ class ReportSource(NamedTuple):
     results: Results
     max_read_count: float = np.inf
     """See `combine_periods`."""
+    served_shares: Mapping[str, ServedShares] = MappingProxyType({})
 
 
 class Gain(NamedTuple):
@@ -98,7 +100,9 @@ class Rankings:
 
 
 def capture_source(state: CoordinatorState) -> ReportSource:
-    return ReportSource(state.time_ms, state.catalogue, count_stores(state), state.results)
+    return ReportSource(
+        state.time_ms, state.catalogue, count_stores(state), state.results, served_shares=state.get_served_shares()
+    )
 
 
 def estimate_gain(gains: FloatArray) -> Gain | None:
@@ -177,7 +181,12 @@ def _build_present_table(source: ReportSource, segment: str | None) -> Table:
     offers, time_s = source.catalogue.limit_to_campaign().offers, source.time_ms / 1000
     check_report_size(len(offers) * len(source.store_counts) if segment is None else 0)
     runs = [
-        msgspec.structs.replace(create_run(offer, 0.0), is_paused=not offer.is_active(time_s), start_ms=0, end_ms=1000)
+        msgspec.structs.replace(
+            create_run(offer, 0.0, source.served_shares.get(offer.offer_id)),
+            is_paused=not offer.is_active(time_s),
+            start_ms=0,
+            end_ms=1000,
+        )
         for offer in offers
     ]
     table = evaluation.create_table(runs, source.store_counts)

@@ -147,6 +147,9 @@ class StoreRecord(Body, frozen=True):
     has_other_budget: bool = False
     """Whether the store's own limit or period differs from the coordinator's. The stricter one binds."""
     keyless_spent_fraction: float = 0.0
+    time_zone: str = ""
+    tags: str = ""
+    """Separated by `|`, as in stores.csv."""
 
 
 class OfferTotals(Body, frozen=True):

@@ -27,6 +27,7 @@ from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.default_budget import get_default_budget
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.spreadsheets.text_cells import format_identifiers
 
 STORES_PER_STEP = 500
 MAX_LISTED_VERSION_COUNT = 20
@@ -89,6 +90,8 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         own_renew_every_days=None if own_budget is None else _convert_to_days(own_budget.renewal_ms),
         has_other_budget=account.token_hash is not None and _has_other_budget(state, account),
         keyless_spent_fraction=account.compute_spent_fraction(ledger.period_index, own_budget),
+        time_zone=account.profile.time_zone if account.profile else "",
+        tags=format_identifiers(account.profile.tags) if account.profile else "",
     )
 
 

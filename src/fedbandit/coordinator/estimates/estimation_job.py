@@ -7,7 +7,7 @@ from fedbandit.coordinator.results.inputs import InputBuilder, ResultsInput
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.commands import EstimationBasis, PublishEstimates
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
 
 BUDGET_SAMPLE_SIZE = 1_000
 
@@ -45,6 +45,7 @@ class EstimationJob(msgspec.Struct, frozen=True):
     previous_basis: EstimationBasis
     """Of the last logged run."""
     publication_bucket_full_s: float
+    served_shares: dict[str, ServedShares] = {}
 
 
 class EstimationResult(msgspec.Struct, frozen=True):
@@ -82,6 +83,7 @@ class JobBuilder:
             state.past_segment_limits,
             state.estimation_basis,
             state.publication_bucket_full_s,
+            served_shares=state.get_served_shares(),
         )
 
 

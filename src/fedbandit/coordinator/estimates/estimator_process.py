@@ -63,6 +63,7 @@ class JobRunner:
             is_aggregated=job.is_aggregated,
             segment_names=tuple(names),
             past_segment_limits=job.past_segment_limits,
+            served_shares=job.served_shares,
             connected_spans_s=np.frombuffer(job.connected_spans_s).reshape(-1, 2) if job.connected_spans_s else None,
         )
         # A deposed leader's model can have taken the expected revision.

@@ -15,6 +15,7 @@ from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S, MIN_OFFER_VALUE, MIN_PERIOD_LIMIT
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.protocol.store_profile import is_iana_name
 from fedbandit.replication.state_machine import FORMAT_VERSION
 
 _CONFLICT = Refusal(RefusalCode.CONFLICT, "a change or a restore since base_position conflicts with this change")
@@ -41,9 +42,12 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
         segments = set(state.list_populated_segments())
         for offer in change.offers:
             _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
+            _check_filter(state, offer, listed.get(offer.offer_id, Offer("")))
         _check_catalogue_size(state, change)
     elif isinstance(change, changes.AddUser | changes.RemoveUser):
         check_user_change(state, change)
+    elif isinstance(change, changes.UpsertStores) and change.profiles:
+        _check_profiles(state, change)
     elif isinstance(change, changes.SetHoldout) and change.offer_ids:
         _check_holdout(state, change)
     elif isinstance(change, changes.SetAggregator) and not change.is_forced:
@@ -79,10 +83,7 @@ def _is_in_effect(state: CoordinatorState, change: changes.Change) -> bool:
 
 
 def check_store_count(store_count: int) -> None:
-    if store_count > limits.MAX_ENROLLED_STORE_COUNT:
-        raise InputError(
-            f"the change would make {store_count:,} stores, and the limit is {limits.MAX_ENROLLED_STORE_COUNT:,}"
-        )
+    _check_count("stores", store_count, limits.MAX_ENROLLED_STORE_COUNT)
 
 
 def _check_cluster_version(state: CoordinatorState, change: changes.Change) -> None:
@@ -120,11 +121,14 @@ def _check_catalogue_size(state: CoordinatorState, change: changes.UpsertOffers)
     """A store refuses a reply above `MAX_REPLY_BYTES`. A catalogue that is already too large may shrink."""
     upserted_ids = {offer.offer_id for offer in change.offers}
     listed = () if change.retires_others else state.catalogue.offers
-    byte_count = len(encode_message([*change.offers, *(each for each in listed if each.offer_id not in upserted_ids)]))
+    offers = [*change.offers, *(each for each in listed if each.offer_id not in upserted_ids)]
+    if any(offer.tags for offer in change.offers):
+        _check_tagged_offers(state, offers)
+    byte_count = len(encode_message(offers))
     if byte_count > limits.MAX_CATALOGUE_BYTES and byte_count > len(encode_message(state.catalogue.offers)):
         raise InputError(
             f"the change would make a catalogue of {byte_count:,} bytes, and the limit is "
-            f"{limits.MAX_CATALOGUE_BYTES:,}; shorten the offers' names or lists of segments, or retire offers"
+            f"{limits.MAX_CATALOGUE_BYTES:,}; shorten the offers' names, payloads or lists, or retire offers"
         )
 
 
@@ -156,6 +160,49 @@ def _check_holdout(state: CoordinatorState, change: changes.SetHoldout) -> None:
         if unserved := segments.difference(*(offer.segments for offer in offers)):
             listed_ids = list(change.offer_ids[:20])
             raise InputError(f"none of the holdout's offers {listed_ids} is served in segment {min(unserved)!r}")
+
+
+def _check_profiles(state: CoordinatorState, change: changes.UpsertStores) -> None:
+    if others := change.profiles.keys() - {enrolment.store_id for enrolment in change.stores}:
+        raise InputError(f"store_id {min(others)!r} is in profiles, but not in stores")
+    for store_id, profile in change.profiles.items():
+        if profile.time_zone and not is_iana_name(profile.time_zone):
+            raise InputError(
+                f"store_id {store_id!r}: time_zone {profile.time_zone!r} is not an IANA name such as Europe/Berlin"
+            )
+    kept = (each.profile for each in state.accounts.values() if each.profile and each.store_id not in change.profiles)
+    tag_count = sum(len(profile.tags) for profile in (*kept, *change.profiles.values()))
+    _check_count("tags of all stores", tag_count, limits.MAX_CHAIN_TAG_COUNT)
+
+
+def _check_tagged_offers(state: CoordinatorState, offers: list[Offer]) -> None:
+    tag_lists = [offer.tags for offer in offers if offer.tags]
+    _check_count("different lists of tags among the offers", len(set(tag_lists)), limits.MAX_TAG_LIST_COUNT)
+    cell_count = len(tag_lists) * len(state.list_populated_segments())
+    _check_count("pairs of a segment and an offer with tags", cell_count, limits.MAX_TAGGED_CELL_COUNT)
+
+
+def _check_count(noun: str, count: int, limit: int) -> None:
+    if count > limit:
+        raise InputError(f"the change would make {count:,} {noun}, and the limit is {limit:,}")
+
+
+def _check_filter(state: CoordinatorState, offer: Offer, previous: Offer) -> None:
+    """Check the tags and store IDs that `previous` lacks, unless no store is enrolled yet."""
+    if offer.local_end_s is not None and offer.local_end_s <= (offer.local_start_s or 0.0):
+        raise InputError(
+            f"offer_id {offer.offer_id!r}: local_end_s {offer.local_end_s} is not after local_start_s "
+            f"{offer.local_start_s}"
+        )
+    if not (state.accounts and offer.has_store_limit):
+        return
+    if unknown := [each for each in set(offer.store_ids).difference(previous.store_ids) if each not in state.accounts]:
+        raise InputError(f"offer_id {offer.offer_id!r}: store_id {min(unknown)!r} is not enrolled")
+    tags = state.get_store_index().indexes_by_tag
+    if unknown := [each for each in offer.tags if each not in tags and each not in previous.tags]:
+        raise InputError(
+            f"offer_id {offer.offer_id!r}: no store has the tag {unknown[0]!r}; there are {sorted(tags)[:50]}"
+        )
 
 
 def _check_offer(offer: Offer, previous: Offer, segments: set[str]) -> None:

@@ -83,7 +83,7 @@ def _list_stripes(change: Change) -> Iterable[int]:
             return _hash_ids(change.token_hashes, _STORE_STRIPES)
         case changes.RevokePreviousTokens() | changes.SetDefaultBudget():
             return _STORE_STRIPES
-        case changes.SetCampaign() | changes.SetTime() | changes.FinalizeUpgrade():
+        case changes.SetCampaign() | changes.SetTime() | changes.FinalizeUpgrade() | changes.SetLevelLifts():
             return [_CAMPAIGN_STRIPE]
         case changes.SetHoldout():
             return [_HOLDOUT_STRIPE]

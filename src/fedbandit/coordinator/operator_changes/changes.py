@@ -10,9 +10,19 @@ from fedbandit.coordinator.state.accounts import Budget, IncrementLimit
 from fedbandit.coordinator.state.gateways import Gateway, StoreUrls
 from fedbandit.coordinator.users.records import Role, UserName
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_STORE_COUNT, Count, Digest, Identifier, OfferValue, Seconds
+from fedbandit.protocol.limits import (
+    MAX_OFFER_COUNT,
+    MAX_STORE_COUNT,
+    Count,
+    Digest,
+    Identifier,
+    LevelLifts,
+    OfferValue,
+    Seconds,
+)
 from fedbandit.protocol.own_budget import RenewalMilliseconds
 from fedbandit.protocol.store_config import HexKey
+from fedbandit.protocol.store_profile import StoreProfile, UtcOffsets
 from fedbandit.replication.configuration import Name
 from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION
 
@@ -33,8 +43,12 @@ class OperatorChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return FIRST_CLUSTER_VERSION
 
 
-class UpsertStores(OperatorChange, frozen=True, tag="upsert_stores"):
+class UpsertStores(OperatorChange, frozen=True, tag="upsert_stores", omit_defaults=True):
     stores: Annotated[tuple[Enrolment, ...], Meta(max_length=MAX_STORE_COUNT)]
+    profiles: dict[Identifier, StoreProfile] = {}
+    """By ID, for some of `stores`. The others keep their time zones and tags."""
+    utc_offsets_s: UtcOffsets | None = None
+    """The range of those time zones. Without it, reports take a local date to span all of the world's."""
 
 
 class SetStoreToken(OperatorChange, frozen=True, tag="set_store_token"):
@@ -105,6 +119,12 @@ class SetCampaign(OperatorChange, frozen=True, tag="set_campaign"):
     end_s: Seconds | None
     limits_offers: bool = False
     """Whether offers are served only within the period."""
+
+
+class SetLevelLifts(OperatorChange, frozen=True, tag="set_level_lifts"):
+    """Sets the expected redemption rates of the match levels from 0 on, relative to each other. Empty removes them."""
+
+    level_lifts: LevelLifts
 
 
 class SetHoldout(OperatorChange, frozen=True, tag="set_holdout"):
@@ -183,6 +203,7 @@ Change = (
     | UpdateOffers
     | RetireOffers
     | SetCampaign
+    | SetLevelLifts
     | SetHoldout
     | SetAdminToken
     | ConfirmNewStores
@@ -212,8 +233,11 @@ def compute_change_digest(change: Change) -> bytes:
     """Hash the encoding with sorted keys.
 
     msgspec's `order="deterministic"` gives the same bytes, but its sort is quadratic and overflows the stack for
-    nearly sorted keys (journal/bugs/change-digest.md).
+    nearly sorted keys (journal/bugs/change-digest.md). It also gives a struct of 16 or more fields a longer header,
+    even if it omits them, so offers are encoded as dictionaries, and keep the digests of earlier releases.
     """
+    if isinstance(change, UpsertOffers):
+        change = msgspec.structs.replace(change, offers=msgspec.to_builtins(change.offers))
     fields = msgspec.structs.asdict(change).items()
     sorted_fields = {name: dict(sorted(value.items())) for name, value in fields if isinstance(value, dict)}
     encoded = msgspec.msgpack.encode(msgspec.structs.replace(change, **sorted_fields))

@@ -26,6 +26,7 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.default_budget import get_default_budget
 from fedbandit.coordinator.state.gateways import MAX_GATEWAY_COUNT, Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
+from fedbandit.coordinator.state.served_shares import has_same_group
 from fedbandit.coordinator.state.time_correction import plan_campaign_start, write_time
 from fedbandit.coordinator.users.access import find_author
 from fedbandit.coordinator.users.records import User, UserRecord
@@ -33,6 +34,7 @@ from fedbandit.coordinator.users.user_changes import plan_user_change
 from fedbandit.protocol.catalogue import Catalogue, Offer, SegmentLimit
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT, MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
+from fedbandit.protocol.store_profile import ALL_UTC_OFFSETS_S, EMPTY_PROFILE, join_utc_offsets
 
 RETAINED_OUTCOME_COUNT = 1_000
 RETAINED_SEGMENT_LIMIT_COUNT = 16
@@ -121,6 +123,8 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     is_served_differently = plan.holdout_offer_ids is not None
     if plan.holdout_offer_ids is not None:
         state.holdout_offer_ids = plan.holdout_offer_ids
+    if not all(has_same_group(state.accounts.get(account.store_id), account) for account in plan.accounts):
+        state.store_index = None
     for account in plan.accounts:
         state.ensure_segment(account.segment).revoked_count += account.token_hash is None
         if previous := state.accounts.get(account.store_id):
@@ -164,6 +168,7 @@ def _clear_confirmations(state: CoordinatorState, plan: Plan, has_segment_offers
     for account in plan.accounts:
         previous = state.accounts.get(account.store_id, account)
         has_moved, has_other_role = previous.segment != account.segment, previous.is_holdout != account.is_holdout
+        has_other_role |= previous.profile != account.profile
         if (
             (has_moved or has_other_role)
             and (contact := state.contacts.get(account.store_id))
@@ -180,7 +185,8 @@ def _clear_confirmations(state: CoordinatorState, plan: Plan, has_segment_offers
         old = state.catalogue
         offers = set(old.offers) ^ set(new.offers)
         segments = {name for names in {offer.segments for offer in offers} for name in names or state.segments}
-        if (old.limits_offers or new.limits_offers) and replace(old, offers=()) != replace(new, offers=()):
+        has_limits = old.limits_offers or new.limits_offers or old.level_lifts != new.level_lifts
+        if has_limits and replace(old, offers=(), utc_offsets_s=None) != replace(new, offers=(), utc_offsets_s=None):
             segments = set(state.segments)
         state.segment_revisions.update(dict.fromkeys(sorted(segments), revision))
 
@@ -209,7 +215,7 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
     listed = {offer.offer_id: offer for offer in state.catalogue.offers}
     match change:
         case changes.UpsertStores():
-            return _plan_enrolments(state, change.stores, keeps_period_start)
+            return _plan_enrolments(state, change, keeps_period_start)
         case changes.SetStoreToken():
             account = _get_existing(state.accounts, "store_id", change.store_id)
             return _plan_accounts(state, [replace(account, token_hash=change.token_hash, previous_token_hash=None)])
@@ -251,6 +257,9 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             period = {"campaign_start_s": change.start_s, "campaign_end_s": change.end_s}
             catalogue = replace(state.catalogue, limits_offers=change.limits_offers, **period)
             return Plan(_count_changes([(state.catalogue, catalogue)]), catalogue=catalogue)
+        case changes.SetLevelLifts():
+            catalogue = replace(state.catalogue, level_lifts=change.level_lifts)
+            return Plan(_count_changes([(state.catalogue, catalogue)]), catalogue=catalogue)
         case changes.SetAdminToken():
             return Plan(
                 _count_changes([(state.admin_token_hash, change.token_hash)]), admin_token_hash=change.token_hash
@@ -277,7 +286,8 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             assert_never(change)
 
 
-def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment], keeps_period_start: bool) -> Plan:
+def _plan_enrolments(state: CoordinatorState, change: changes.UpsertStores, keeps_period_start: bool) -> Plan:
+    enrolments = change.stores
     _check_unique("store_id", (enrolment.store_id for enrolment in enrolments))
     accounts = []
     store_count = len(state.accounts)
@@ -297,7 +307,18 @@ def _plan_enrolments(state: CoordinatorState, enrolments: Sequence[Enrolment], k
     )
     _check_limit("segments", len(+store_counts), MAX_SEGMENT_COUNT)
     _check_limit("past and present segments", len(store_counts), MAX_SEGMENT_NAME_COUNT)
-    return _plan_accounts(state, accounts)
+    return _plan_profiles(state, accounts, change)
+
+
+def _plan_profiles(state: CoordinatorState, accounts: list[Account], change: changes.UpsertStores) -> Plan:
+    for index, account in enumerate(accounts if change.profiles else ()):
+        if (profile := change.profiles.get(account.store_id)) is not None:
+            accounts[index] = replace(account, profile=None if profile == EMPTY_PROFILE else profile)
+    plan = _plan_accounts(state, accounts)
+    if not any(profile.time_zone for profile in change.profiles.values()):
+        return plan
+    offsets_s = join_utc_offsets(state.catalogue.utc_offsets_s, change.utc_offsets_s or ALL_UTC_OFFSETS_S)
+    return Plan(plan.summary, accounts, replace(state.catalogue, utc_offsets_s=offsets_s))
 
 
 def _create_account(state: CoordinatorState, enrolment: Enrolment, index: int, max_increment_count: int) -> Account:

@@ -40,6 +40,7 @@ _SETTING_NAMES = (
     "max_increment_count",
     "is_excluded",
     "is_holdout",
+    "profile",
 )
 """The fields of an account that operator changes write. Resends rebuild the others."""
 get_store_settings = operator.attrgetter(*_SETTING_NAMES)

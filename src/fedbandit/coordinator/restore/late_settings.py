@@ -18,6 +18,7 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.catalogue_formats import FORMAT_1_OFFER_FIELDS
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
+from fedbandit.protocol.store_profile import join_utc_offsets
 
 K = TypeVar("K")
 
@@ -28,6 +29,7 @@ _STORE_FIELDS = {
     "renewal": ("renewal_ms", "period_offset", "period_origin_ms"),
     "max_increment_count": ("max_increment_count",),
     "exclusion": ("is_excluded",),
+    "profile": ("profile",),
 }
 """The fields of each group. Each field of an offer is a group too. The names are stored in `Recovery.write_epochs`."""
 _GET_STORE_VALUES = {group: operator.attrgetter(*names) for group, names in _STORE_FIELDS.items()}
@@ -110,7 +112,12 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
             group: _merge_maxima(late.write_epochs.get(group, {}), current.write_epochs.get(group, {}))
             for group in late.write_epochs | current.write_epochs
         },
-        catalogue=replace(select_copy("campaign").catalogue, offers=offers[:MAX_OFFER_COUNT]),
+        catalogue=replace(
+            select_copy("campaign").catalogue,
+            offers=offers[:MAX_OFFER_COUNT],
+            level_lifts=select_copy("level_lifts").catalogue.level_lifts,
+            utc_offsets_s=join_utc_offsets(late.catalogue.utc_offsets_s, current.catalogue.utc_offsets_s),
+        ),
         accounts=[replace(account, is_holdout=account.store_id in holdout_ids) for account in _merge_accounts(copies)],
         holdout_offer_ids=holdout.holdout_offer_ids,
         default_budget=select_copy("default_budget").default_budget,
@@ -217,6 +224,8 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
                 yield group, change.offer_ids
         case changes.UpsertStores():
             yield "segment", [each.store_id for each in change.stores]
+            if change.profiles:
+                yield "profile", change.profiles
             yield "token", [each.store_id for each in change.stores if each.token_hash is not None]
             for group in ("period_limit", "renewal"):
                 yield group, [each.store_id for each in change.stores if each.period_limit is not None]
@@ -237,6 +246,8 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             yield "confirmation", change.store_ids
         case changes.SetCampaign():
             yield "campaign", [_CHAIN_ID]
+        case changes.SetLevelLifts():
+            yield "level_lifts", [_CHAIN_ID]
         case changes.SetHoldout():
             yield "holdout", [_CHAIN_ID]
         case changes.SetAdminToken():

@@ -196,7 +196,7 @@ def _omit_unknown_ids(state: CoordinatorState, change: changes.Change) -> change
     if isinstance(change, changes.RotateStoreTokens):
         return changes.RotateStoreTokens({key: value for key, value in change.token_hashes.items() if key in accounts})
     if isinstance(change, changes.UpsertStores):
-        return changes.UpsertStores(
-            tuple(each for each in change.stores if each.token_hash or each.store_id in accounts)
+        return replace(
+            change, stores=tuple(each for each in change.stores if each.token_hash or each.store_id in accounts)
         )
     return change

@@ -12,6 +12,7 @@ from fedbandit.coordinator.results import tables
 from fedbandit.coordinator.results.records import Run
 from fedbandit.coordinator.results.tables import CHAIN, LOG_SD, RATE, SERVED_SHARE, UPPER, Table
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
+from fedbandit.protocol.catalogue import compute_segment_shares
 
 MAX_INSTANT_COUNT = 96
 """If the served offers change more often within a period, its gain is sampled at this many equally spaced times."""
@@ -23,8 +24,8 @@ class _Runs(NamedTuple):
     starts_s: FloatArray
     ends_s: FloatArray
     is_paused: BoolArray
-    is_in_segment: BoolArray
-    """By segment and run."""
+    served_shares: FloatArray
+    """By segment and run, the share of the stores that serve it."""
 
 
 def create_table(runs: Sequence[Run], store_counts: Mapping[str, int]) -> Table:
@@ -49,8 +50,8 @@ def create_table(runs: Sequence[Run], store_counts: Mapping[str, int]) -> Table:
     offers["value"] = np.bincount(columns.offers, weights * columns.values, count)
 
     cells, counts = tables.create_cells(1 + len(store_counts), count), np.array(list(store_counts.values()))
-    for shares, is_in_segment in zip(cells[SERVED_SHARE, 1:], columns.is_in_segment, strict=True):
-        shares[:] = np.bincount(columns.offers, weights * is_in_segment, count)
+    for shares, run_shares in zip(cells[SERVED_SHARE, 1:], columns.served_shares, strict=True):
+        shares[:] = np.bincount(columns.offers, weights * run_shares, count)
     cells[SERVED_SHARE, 0] = counts @ cells[SERVED_SHARE, 1:] / max(counts.sum(), 1)
     scopes, names = {CHAIN: int(counts.sum()), **store_counts}, [run.name for run in last_runs.values()]
     return Table(offer_ids, names, offers, scopes, cells, np.zeros((len(scopes), len(tables.GAIN_FIELDS))))
@@ -89,7 +90,7 @@ def fill_gains(table: Table, runs: Sequence[Run]) -> None:
         step_s = durations_s.sum() / MAX_INSTANT_COUNT
         times_s = times_s[np.searchsorted(np.cumsum(durations_s), step_s * (np.arange(MAX_INSTANT_COUNT) + 0.5))]
         durations_s = np.full(MAX_INSTANT_COUNT, step_s)
-    values = np.where(columns.is_in_segment, columns.values * table.cells[RATE, 1:][:, columns.offers], np.nan)
+    values = np.where(columns.served_shares > 0, columns.values * table.cells[RATE, 1:][:, columns.offers], np.nan)
     errors = values * table.cells[LOG_SD, 1:][:, columns.offers]
     is_estimated = (table.has_evidence & np.isfinite(table.cells[RATE, 0]))[columns.offers]
     counts = np.array(list(table.store_counts.values()))[1:]
@@ -97,37 +98,44 @@ def fill_gains(table: Table, runs: Sequence[Run]) -> None:
     for time_s, duration_s in zip(times_s, durations_s, strict=True):
         is_served = ~columns.is_paused & (columns.starts_s <= time_s) & (time_s < columns.ends_s)
         if is_served.sum() <= 2 * is_estimated[is_served].sum():
-            gains = _compare_offers(values[:, is_served], errors[:, is_served], is_estimated[is_served])
+            served = values[:, is_served], errors[:, is_served], columns.served_shares[:, is_served]
+            gains = _compare_offers(*served, is_estimated[is_served])
             table.gains[1:] += duration_s * gains
             table.gains[0] += duration_s * (counts @ gains) / max(counts @ gains[:, 0], 1)
 
 
-def _compare_offers(values: FloatArray, errors: FloatArray, is_estimated: BoolArray) -> FloatArray:
-    """Return `GAIN_FIELDS` by segment for one second. An offer without evidence counts in the mean by its prior."""
-    counts, segments = np.isfinite(values).sum(axis=1), np.arange(len(values))
-    values, errors = np.nan_to_num(values), np.nan_to_num(errors) * (counts > 1)[:, None]  # A single error cancels.
-    leaders, divisors = (values * is_estimated).argmax(axis=1), np.maximum(counts, 1)
-    leading = (values * is_estimated)[segments, leaders]
-    uniform, uniform_error = values.sum(axis=1) / divisors, np.linalg.norm(errors, axis=1) / divisors
-    gains = np.column_stack([np.ones(len(values)), leading, uniform, errors[segments, leaders], uniform_error])
+def _compare_offers(values: FloatArray, errors: FloatArray, shares: FloatArray, is_estimated: BoolArray) -> FloatArray:
+    """Return `GAIN_FIELDS` by segment for one second. An offer without evidence counts in the mean by its prior.
+
+    A store's leading offer is the best that it serves. The offers' limits are taken to be independent of each other.
+    """
+    shares = shares * np.isfinite(values)
+    has_choice = np.count_nonzero(shares, axis=1) > 1  # A single error cancels.
+    values, errors = np.nan_to_num(values), np.nan_to_num(errors) * has_choice[:, None]
+    order = np.argsort(-values * is_estimated, axis=1, kind="stable")
+    values, errors, shares = (np.take_along_axis(each, order, axis=1) for each in (values, errors, shares))
+    leading_shares = -np.diff(np.cumprod(1 - shares * is_estimated[order], axis=1), axis=1, prepend=1.0)
+    serving_shares = 1 - (1 - shares).prod(axis=1, keepdims=True)
+    uniform_shares = shares * serving_shares / np.maximum(shares.sum(axis=1, keepdims=True), 1e-300)
+    leading, uniform = ((each * values).sum(axis=1) for each in (leading_shares, uniform_shares))
+    leading_error, uniform_error = (np.linalg.norm(each * errors, axis=1) for each in (leading_shares, uniform_shares))
+    gains = np.column_stack([np.ones(len(values)), leading, uniform, leading_error, uniform_error])
     return np.asarray(gains * (leading > 0)[:, None])
 
 
 def _list_columns(runs: Sequence[Run], offer_ids: Sequence[str], segment_names: Sequence[str]) -> _Runs:
     offer_indexes = {offer_id: index for index, offer_id in enumerate(offer_ids)}
-    segment_indexes = {name: index for index, name in enumerate(segment_names)}
-    is_in_segment = np.ones((len(segment_names), len(runs)), bool)
+    served_shares = np.ones((len(segment_names), len(runs)))
     for index, run in enumerate(runs):
-        if run.segments:
-            is_in_segment[:, index] = False
-            is_in_segment[[segment_indexes[name] for name in run.segments if name in segment_indexes], index] = True
+        if run.segments or run.served_shares is not None:
+            served_shares[:, index] = compute_segment_shares(run.segments, run.served_shares, segment_names)
     return _Runs(
         np.array([offer_indexes[run.offer_id] for run in runs], np.intp),
         np.array([run.value for run in runs], float),
         np.array([run.start_ms for run in runs], float) / 1000,
         np.array([run.end_ms for run in runs], float) / 1000,
         np.array([run.is_paused for run in runs], bool),
-        is_in_segment,
+        served_shares,
     )
 
 

@@ -56,7 +56,7 @@ def get_current_results(state: CoordinatorState) -> Results:
     """Return `state.results`, extended to the present. Store it before a change of the catalogue or of the stores."""
     if state.results.until_ms is None or state.results.until_ms >= state.time_ms:
         return state.results
-    return extend_results(state.results, state.catalogue, count_stores(state), state.time_ms)
+    return extend_results(state.results, state.catalogue, count_stores(state), state.time_ms, state.get_served_shares())
 
 
 def apply_results_update(state: CoordinatorState, update: ResultsUpdate) -> None:

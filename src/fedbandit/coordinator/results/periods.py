@@ -8,10 +8,10 @@ import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from fedbandit.coordinator.results.records import Period, Results, ResultsUpdate, Run
-from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.catalogue import Catalogue, Offer, ServedShares
 from fedbandit.protocol.codec import encode_message
 
 DAY_MS = 86_400_000
@@ -37,13 +37,19 @@ GAP_GRACE_MS = 14 * DAY_MS
 decode_runs = msgspec.msgpack.Decoder(list[Run]).decode
 
 
-def extend_results(results: Results, catalogue: Catalogue, store_counts: Mapping[str, int], time_ms: int) -> Results:
+def extend_results(
+    results: Results,
+    catalogue: Catalogue,
+    store_counts: Mapping[str, int],
+    time_ms: int,
+    served_shares: Mapping[str, ServedShares] | None = None,
+) -> Results:
     """Record that `catalogue` and `store_counts` have held from `results.until_ms` to `time_ms`."""
     if results.until_ms is None or time_ms <= results.until_ms:
         return results
     periods, span_s = list(results.periods), (catalogue.campaign_start_s, catalogue.campaign_end_s)
     for start_ms, end_ms in _split_into_days(results.until_ms, time_ms):
-        runs = list_runs(catalogue, start_ms, end_ms)
+        runs = list_runs(catalogue, start_ms, end_ms, served_shares)
         if store_counts and (period := create_period(runs, span_s, store_counts)):
             _append_period(periods, period)
         elif periods and _is_same_campaign(periods[-1], span_s, start_ms) and periods[-1].campaign_span_s != span_s:
@@ -54,16 +60,20 @@ def extend_results(results: Results, catalogue: Catalogue, store_counts: Mapping
     return replace(results, until_ms=time_ms, periods=tuple(periods), gap_ms=gap_ms)
 
 
-def list_runs(catalogue: Catalogue, start_ms: int, end_ms: int) -> list[Run]:
-    runs = (create_run(offer, catalogue.campaign_start_s) for offer in catalogue.limit_to_campaign().offers)
+def list_runs(
+    catalogue: Catalogue, start_ms: int, end_ms: int, served_shares: Mapping[str, ServedShares] | None = None
+) -> list[Run]:
+    offers, shares = catalogue.limit_to_campaign().offers, served_shares or {}
+    runs = (create_run(offer, catalogue.campaign_start_s, shares.get(offer.offer_id)) for offer in offers)
     return _clip_runs(runs, start_ms, end_ms)
 
 
-def create_run(offer: Offer, campaign_start_s: float) -> Run:
+def create_run(offer: Offer, campaign_start_s: float, served_shares: ServedShares | None = None) -> Run:
     """Return the offer's whole schedule as a run."""
     terms = offer.offer_id, offer.name, offer.value, offer.segments, offer.outcome_window_s, offer.prior_rate
     end_ms = 2**62 if offer.end_s is None else math.ceil(1000 * offer.end_s)
-    return Run(*terms, max(offer.start_s, campaign_start_s), offer.is_paused, math.ceil(1000 * offer.start_s), end_ms)
+    launch_s, start_ms = max(offer.start_s, campaign_start_s), math.ceil(1000 * offer.start_s)
+    return Run(*terms, launch_s, offer.is_paused, start_ms, end_ms, served_shares)
 
 
 def create_period(
@@ -197,9 +207,9 @@ def _append_period(periods: list[Period], period: Period) -> None:
     if periods and _get_join_key(last := periods[-1]) == _get_join_key(period) and last.runs:
         runs = decode_runs(last.runs)
         if len(runs) < MAX_RUN_COUNT:
-            indexes = {(astuple(run)[:-2], run.end_ms): index for index, run in enumerate(runs)}
+            indexes = {(_get_terms(run), run.end_ms): index for index, run in enumerate(runs)}
             for run in decode_runs(period.runs):
-                if (index := indexes.get((astuple(run)[:-2], run.start_ms))) is None:
+                if (index := indexes.get((_get_terms(run), run.start_ms))) is None:
                     runs.append(run)
                 else:
                     runs[index] = replace(runs[index], end_ms=run.end_ms)
@@ -223,6 +233,10 @@ def _extract_part(period: Period, start_ms: int, end_ms: int, step_ms: int = 0) 
         replace(run, start_ms=run.start_ms - step_ms, end_ms=run.end_ms - step_ms) for run in decode_runs(period.runs)
     )
     return create_period(_clip_runs(runs, start_ms, end_ms), period.campaign_span_s, period.store_counts)
+
+
+def _get_terms(run: Run) -> Run:
+    return replace(run, start_ms=0, end_ms=0)
 
 
 def _get_join_key(period: Period) -> object:

@@ -75,7 +75,7 @@ class ResultRecorder:
             migrated = migrate_results(job, catalogue, self._offer_numbers, rows)
             return msgspec.structs.replace(update, migrated=migrated, has_backlog=True)
         results = Results(job.until_ms, tuple(self._periods.values()))
-        periods = extend_results(results, catalogue, job.store_counts, job.time_ms).periods
+        periods = extend_results(results, catalogue, job.store_counts, job.time_ms, chain.served_shares).periods
         # After a restore, logged time can be behind the periods from a copy of the settings.
         periods = tuple(each for each in periods if each.end_ms <= job.time_ms)
         updates, has_backlog = self._update_periods(periods, rows, chain, job.time_ms)
@@ -170,6 +170,7 @@ def estimate_period(period: Period, numbers: IntArray, rows: StoredRows, chain: 
     past_chain = replace(
         chain,
         catalogue=Catalogue(tuple(offers)),
+        served_shares={key: run.served_shares for key, run in last_runs.items() if run.served_shares is not None},
         segment_names=tuple(names),
         segment_store_counts=np.ceil(np.array(counts) * min(connected_share, 1.0)).astype(np.int64),
     )

@@ -2,8 +2,10 @@
 
 import msgspec
 
+from fedbandit.protocol.catalogue import ServedShares
 
-class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
+
+class Run(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """A time span within one period in which an offer was scheduled under constant terms."""
 
     offer_id: str
@@ -17,6 +19,8 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_paused: bool
     start_ms: int
     end_ms: int
+    served_shares: ServedShares | None = None
+    """None for an offer without tags and store IDs."""
 
 
 class Estimates(msgspec.Struct, frozen=True, array_like=True, gc=False):

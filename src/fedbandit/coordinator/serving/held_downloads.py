@@ -79,7 +79,9 @@ def list_confirmations(state: CoordinatorState, query: HoldQuery) -> dict[str, b
             tag = state.get_segment_catalogue(*group.audience).tag
             for renewal in renewals:
                 account = authenticate_store(state, renewal.store_id, renewal.token_hash)
-                if account is not None and (account.segment, account.is_holdout) == group.audience:
+                if account is None or not store_api.has_current_profile(account, renewal.profile_tag):
+                    continue
+                if (account.segment, account.is_holdout) == group.audience:
                     tags[account.store_id] = tag
     return tags
 

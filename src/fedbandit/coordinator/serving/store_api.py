@@ -28,6 +28,7 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, compute_profile_tag
 from fedbandit.protocol.view import Checksum, KnownSections, Section, View, Witness, compute_checksum, compute_urls_tag
 from fedbandit.server.http import UNAVAILABLE, RequestParser, Response, encode_refusal
 from fedbandit.server.shared_ranges import mark_shared_range
@@ -201,9 +202,15 @@ def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float
     account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
     if request.hold is None or account is None or known is None or not is_hold_valid(state, account, known):
         return 0.0
+    if not has_current_profile(account, known.profile_tag):
+        return 0.0
     if known.estimates_tag != get_model(state, account, known).tag:
         return min(request.hold.estimates_delay_s, request.hold.timeout_s)
     return request.hold.timeout_s
+
+
+def has_current_profile(account: Account, profile_tag: bytes | None) -> bool:
+    return profile_tag is None or profile_tag == compute_profile_tag(account.profile)
 
 
 def is_hold_valid(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> bool:
@@ -287,7 +294,8 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
     catalogue, model = get_catalogue(state, account, known), get_model(state, account, known)
-    if request.held_s < request.estimates_delay_s and known.catalogue_tag == catalogue.tag:
+    profile = None if has_current_profile(account, known.profile_tag) else account.profile or EMPTY_PROFILE
+    if request.held_s < request.estimates_delay_s and known.catalogue_tag == catalogue.tag and profile is None:
         sections = ReplySections(lacks_estimates=known.estimates_tag != model.tag)
     else:
         sections = _section_cache.select_sections(known, catalogue, model, state.version.epoch, is_held=request.is_held)
@@ -296,7 +304,9 @@ def _build_view(state: CoordinatorState, account: Account, request: StoreRequest
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
     urls, urls_tag = _encode_store_urls(state.list_store_urls())
     witness = build_witness(state, account, witness_key)
-    return _assemble_view(state, sections, checksum, witness, None if known.urls_tag in (None, urls_tag) else urls)
+    return _assemble_view(
+        state, sections, checksum, witness, None if known.urls_tag in (None, urls_tag) else urls, profile
+    )
 
 
 @functools.lru_cache(1)
@@ -311,6 +321,7 @@ def _assemble_view(
     checksum: Checksum,
     witness: Witness,
     store_urls: bytes | None = None,
+    profile: StoreProfile | None = None,
 ) -> View:
     return View(
         state.version,
@@ -326,4 +337,5 @@ def _assemble_view(
         sections.lacks_catalogue,
         sections.lacks_estimates,
         store_urls,
+        profile,
     )

@@ -13,6 +13,7 @@ import msgspec
 
 from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT, Count
 from fedbandit.protocol.own_budget import OwnBudget, RenewalMilliseconds
+from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.protocol.view import ViewVersion
 
 RETAINED_MERGED_COUNT = 2
@@ -110,6 +111,8 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The last restored epoch that has granted a new increment, and the sequence number of its first one."""
     grant_digests: bytes = b""
     """See `reused_sequences`."""
+    profile: StoreProfile | None = None
+    """None for a store without a time zone and tags."""
 
     @property
     def missing_count(self) -> int:

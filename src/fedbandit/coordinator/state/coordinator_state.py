@@ -7,6 +7,7 @@ import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 
@@ -21,10 +22,11 @@ from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.offer_archive import OfferArchive
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
+from fedbandit.coordinator.state.served_shares import StoreIndex
 from fedbandit.coordinator.users.records import Session, UserRecord
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
-from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
-from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
+from fedbandit.protocol.catalogue_formats import encode_catalogue
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.own_budget import OwnBudget
@@ -278,6 +280,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
     store_catalogues: dict[tuple[str, bool], Section] = {}
     """The cache of `get_store_catalogue`."""
+    store_index: Any = None
+    """The cache of `get_store_index`."""
 
     @property
     def time_ms(self) -> int:
@@ -357,8 +361,18 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         key = (segment_name, is_holdout)
         if key not in self.store_catalogues:
             catalogue = self.catalogue.limit_to_store(segment_name, self.holdout_offer_ids if is_holdout else None)
-            self.store_catalogues[key] = Section.from_bytes(encode_message(catalogue))
+            self.store_catalogues[key] = Section.from_bytes(encode_catalogue(catalogue))
         return self.store_catalogues[key]
+
+    def get_store_index(self) -> StoreIndex:
+        index: StoreIndex = self.store_index or StoreIndex(self.accounts)
+        self.store_index = index
+        return index
+
+    def get_served_shares(self) -> dict[str, ServedShares]:
+        """Return them by offer ID, for the offers that are limited to tags or store IDs."""
+        has_limits = any(offer.has_store_limit for offer in self.catalogue.offers)
+        return self.get_store_index().compute_shares(self.catalogue.offers) if has_limits else {}
 
     def has_current_catalogue(self, account: Account) -> bool:
         """Return whether the store has confirmed the catalogue that it would receive now."""

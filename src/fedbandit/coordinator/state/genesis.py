@@ -1,9 +1,15 @@
 """The first state of an epoch: for a new chain, or from a backup."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from fedbandit.coordinator.operator_changes.change_api import check_new_change, check_store_count
-from fedbandit.coordinator.operator_changes.changes import Enrolment, SetCampaign, UpsertOffers, UpsertStores
+from fedbandit.coordinator.operator_changes.changes import (
+    Enrolment,
+    SetCampaign,
+    SetLevelLifts,
+    UpsertOffers,
+    UpsertStores,
+)
 from fedbandit.coordinator.operator_changes.operator_commands import apply_change
 from fedbandit.coordinator.restore.epochs import begin_epoch
 from fedbandit.coordinator.results.records import Results
@@ -11,6 +17,7 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Reco
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.store_profile import StoreProfile, compute_utc_offsets
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import FORMAT_VERSION, ReplicatedState, encode_genesis
@@ -25,6 +32,7 @@ def create_state(
     upload_interval_s: float,
     catalogue: Catalogue,
     enrolments: Sequence[Enrolment],
+    profiles: Mapping[str, StoreProfile] | None = None,
 ) -> CoordinatorState:
     state = CoordinatorState(
         version=ViewVersion(FIRST_EPOCH, 0),
@@ -39,7 +47,10 @@ def create_state(
     )
     apply_change(state, SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s, catalogue.limits_offers))
     check_store_count(len(enrolments))
-    apply_change(state, UpsertStores(tuple(enrolments)))
+    offsets_s = compute_utc_offsets((each.time_zone for each in (profiles or {}).values()), time_s)
+    apply_change(state, UpsertStores(tuple(enrolments), dict(profiles or {}), offsets_s))
+    if catalogue.level_lifts:
+        apply_change(state, SetLevelLifts(catalogue.level_lifts))
     check_new_change(state, UpsertOffers(catalogue.offers))
     apply_change(state, UpsertOffers(catalogue.offers))
     return state

@@ -44,6 +44,7 @@ def capture_state(state: CoordinatorState) -> Iterator[bytes]:
         segments={},
         flushed_evidence=bytearray(),
         store_catalogues={},
+        store_index=None,
         changed_store_ids={},
     )
     segments = [

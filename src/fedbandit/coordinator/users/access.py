@@ -46,6 +46,7 @@ _CHANGE_PERMISSIONS: dict[type[changes.OperatorChange], Permission] = {
     changes.UpdateOffers: Permission.EDIT,
     changes.RetireOffers: Permission.EDIT,
     changes.SetCampaign: Permission.EDIT,
+    changes.SetLevelLifts: Permission.EDIT,
     changes.SetAdminToken: Permission.ROTATE_ADMIN_TOKEN,
 }
 

@@ -7,7 +7,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.view.demand import KeyArray
-from fedbandit.protocol.catalogue import Catalogue, SegmentLimit
+from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
 
 COHORT_STORE_INDEX = -1
 
@@ -67,6 +67,7 @@ class ChainDescription:
         connected_spans_s: By store index, the times at which the store began and ceases to count as part of the chain.
             Both are infinite for one that never counts. None if the chain has always had `store_count` stores.
         past_segment_limits: By offer number, its earlier limits, oldest first.
+        served_shares: By offer ID, for the offers that are limited to tags or store IDs.
     """
 
     now_s: float
@@ -80,6 +81,7 @@ class ChainDescription:
     connected_spans_s: FloatArray | None = None
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = field(default_factory=dict)
     budget_period_s: float = np.inf
+    served_shares: dict[str, ServedShares] = field(default_factory=dict)
 
     @property
     def store_count(self) -> int:

@@ -18,6 +18,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
 from fedbandit.learning.view import demand as lottery
+from fedbandit.protocol.catalogue import compute_segment_shares
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 _MIN_SURPRISE = 13.0
@@ -219,16 +220,17 @@ def _find_honest_range(
 def _count_serving_members(
     panel_sizes: FloatArray, slots: IndexArray, rows: EvidenceTable, chain: ChainDescription
 ) -> FloatArray:
-    """Return, by row, the members whose segment served its offer in its slot. `panel_sizes` is by slot and segment."""
+    """Return, by row, the expected members that served its offer in its slot. `panel_sizes` is by slot and segment."""
     counts, order = panel_sizes.sum(axis=1)[slots], np.argsort(rows["offer_number"])
     sorted_numbers, (start_s, end_s) = rows["offer_number"][order], lottery.get_slot_spans_s(rows["slot_id"])
     for offer in chain.catalogue.offers:
-        since_ms = -np.inf
+        since_ms, served_shares = -np.inf, chain.served_shares.get(offer.offer_id)
         for until_ms, segments, _ in (*chain.past_segment_limits.get(offer.number, ()), (np.inf, offer.segments, 0)):
-            if segments and any(is_served := [name in segments for name in chain.segment_names]):
+            is_limited = segments or served_shares is not None
+            if is_limited and any(shares := compute_segment_shares(segments, served_shares, chain.segment_names)):
                 indexes = order[slice(*np.searchsorted(sorted_numbers, [offer.number, offer.number + 1]))]
                 indexes = indexes[(1000 * start_s[indexes] < until_ms) & (1000 * end_s[indexes] > since_ms)]
-                counts[indexes] = np.minimum(counts[indexes], panel_sizes[slots[indexes]] @ is_served)
+                counts[indexes] = np.minimum(counts[indexes], panel_sizes[slots[indexes]] @ shares)
             since_ms = until_ms
     return np.asarray(counts + 1e-9)
 

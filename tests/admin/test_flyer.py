@@ -1,0 +1,81 @@
+"""A flyer from its spreadsheet to its bill, on a running cluster with real stores."""
+
+import contextlib
+import json
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from fedbandit.protocol.store_profile import StoreProfile
+from tests.admin.harness import STORES, open_terminal, run_chain, wait_for_sync
+from tests.admin.test_recovery import restore_after_loss
+from tests.client.test_totals import run_totals
+from tests.waiting import wait_until
+
+PAYLOAD = '=  "Caf\u00e9", 20% off\n\n8110\x1d0123'
+STORES_CSV = """Store ID;Segment;Time Zone;Tags
+001;city;Pacific/Kiritimati;Deli, Fuel
+002;city;Pacific/Pago_Pago;
+003;rural;Pacific/Pago_Pago;fuel
+"""
+
+
+def write_flyer(chain):
+    """`early` has begun in store 001, and begins 25 hours later in the others."""
+    start = datetime.now(ZoneInfo("Pacific/Kiritimati")) - timedelta(hours=1)
+    quoted = PAYLOAD.replace('"', '""')
+    rows = ["offer_id,name,value,start,tags,store_ids,payload", f'cheese,Cheese,1,,DELI,003,"{quoted}"']
+    return chain.write_file(
+        "flyer.csv", "\r\n".join([*rows, f"early,Early,1,{start:%Y-%m-%d %H:%M},,,", "all,All,1,,,,"])
+    )
+
+
+def wait_for_offers(stores, *expected):
+    """No store is asked to synchronize, so a change must end its held download."""
+    wait_until(lambda: tuple({each.offer_id for each in store.get_ranking()} for store in stores.values()) == expected)
+
+
+@pytest.mark.slow
+def test_flyer_is_filtered_printed_billed_and_restored(tmp_path):
+    with run_chain(tmp_path / "chain") as chain, contextlib.ExitStack() as stack:
+        chain.run_command("backup", "create", backup_path := tmp_path / "backup")
+        stores = {each: stack.enter_context(chain.open_store(each, is_sealing=False)) for each in STORES}
+        flyer = ("offers", "import", write_flyer(chain), "--retire-missing", "--time-zone=local")
+        assert "no store has the tag 'deli'" in chain.run_command(*flyer, exit_code=1)
+        assert "new tags: 3." in chain.run_command("stores", "import", chain.write_file("stores.csv", STORES_CSV))
+        chain.run_command(*flyer)
+        assert "1 2.5 4" in chain.run_command("offers", "set-level-lifts", 1, 2.5, 4)
+        wait_for_offers(stores, {"cheese", "early", "all"}, {"all"}, {"cheese", "all"})
+        assert "0 updated, 0 retired, 3 unchanged" in chain.run_command(*flyer)
+
+        with open_terminal(stores["001"]) as terminal:
+            printed = [terminal.select_offer(["cheese"]), stores["003"].select_offer(["cheese"])]
+            terminal.record_outcome(printed[0].coupon_code, True)
+        assert [each.payload for each in printed] == [PAYLOAD] * 2
+        assert stores["002"].select_offer(["cheese", "all"]).offer_id == "all"
+
+        moved = chain.write_file("moved.csv", "store_id,segment,tags\n001,city,\n002,city,deli\n")
+        chain.run_command("stores", "import", moved)
+        wait_for_offers(stores, {"early", "all"}, {"cheese", "all"}, {"cheese", "all"})
+        wait_until(lambda: all(each.has_current_catalogue for each in chain.admin.get_stores()))
+
+        catalogue, epoch = chain.admin.get_catalogue(), chain.admin.get_status().epoch
+        for lost_patterns in (["data"], ["data", "settings.*"]):  # From settings.backup, and from changes.sqlite.
+            restore_after_loss(chain, backup_path, lost_patterns)
+            assert chain.admin.get_catalogue() == catalogue
+            assert [(each.time_zone[8:], each.tags) for each in chain.admin.get_stores()] == [
+                ("Kiritimati", ""),
+                ("Pago_Pago", "deli"),
+                ("Pago_Pago", "fuel"),
+            ]
+        wait_for_sync(stores["002"], lambda status: status.view_version.epoch > epoch)
+        wait_for_offers(stores, {"early", "all"}, {"cheese", "all"}, {"cheese", "all"})
+        view = stores["002"]._decider.view
+        assert (view.catalogue.level_lifts, view.profile) == ((1, 2.5, 4), StoreProfile("Pacific/Pago_Pago", ("deli",)))
+        chain.run_command("offers", "list", "--json", tmp_path / "offers.json")
+        assert json.loads((tmp_path / "offers.json").read_text())["offers"][0]["payload"] == PAYLOAD
+    for store_id in STORES:
+        rows = run_totals(chain.get_store_path(store_id))
+        (tmp_path / f"{store_id}.csv").write_text("\n".join(map(",".join, rows)))
+    assert run_totals(*tmp_path.glob("00*.csv"), "--by=offer_id")[1:] == [["all", "1", "0"], ["cheese", "2", "1"]]
