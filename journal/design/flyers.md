@@ -1,0 +1,62 @@
+# Tags, local dates, payloads and totals
+
+## Problem
+
+A weekly flyer starts at each store's midnight, has offers for stores with a deli, has text to print, and is billed by prints and redemptions.
+The only limit was a store's one segment, which also pools its evidence, and dates were one instant for the whole chain.
+
+## Where a store's zone and tags live
+
+| Option | Result |
+|---|---|
+| In `store.toml` | A change needs a new file and a restart in the store. The coordinator cannot refuse a misspelled tag, or know who serves an offer |
+| A catalogue for each combination | 20 tags give nearly one catalogue, patch and group of held downloads for each store |
+| Lists of members in the shared catalogue | Each enrolment changes every store's catalogue, and a tag takes 15 kB with 120,000 stores |
+| **In the account, sent in the personal part of a view** | One shared catalogue. A change ends only that store's held download |
+
+The receiver filters a catalogue as it decodes it. Everything after it, including the planner, the recall file and terminals, sees ordinary
+paused offers and absolute dates. The filter's inputs are public, so shared decisions reveal nothing new. One function also serves a store without a
+profile and one of 0.3.0: no tags, and the dates that hold in every zone.
+
+The offer state has a 6-byte hash of an offer's tags, store IDs and local dates. A store withholds an offer whose hash differs until the
+catalogue arrives. The lists themselves would delay a recall by up to 25,000 IDs.
+
+## Local dates
+
+Only stores and the command line read the time zone database. Replicas can have different versions of it, and would then record different results.
+Reports need the span in which any store serves an offer, so an import logs the range of its zones' offsets. With the world's range instead, a
+flyer in the United States would count as served 19 hours before its first print.
+
+## Estimates
+
+The estimator's trust compares how often an offer appears in a panel with the members' draws for it. An offer of 100 tagged stores then looked
+forged, and all of its rows were dropped (`test_offer_of_few_tagged_stores_keeps_its_weight_only_with_their_share`). The state now derives
+each such offer's share of every segment. Recorded runs keep it, so a later change of tags changes no finished day.
+The gain takes a store's leader as the best offer that it serves, with independent limits. Exact combinations would need each store's offers in each run.
+
+## Totals
+
+Counts are saved in the snapshot that saves their decisions, and the journal's replay passes through the same calls, so they inherit exactly-once.
+A row for each day would be rewritten with every snapshot, at 15 kB for 600 offers, and a row for each day and offer gives 240,000 rows to load.
+So a snapshot writes only the counts since the last save of the learner, which adds them to their days' rows.
+A terminal dates its reports by the agent's time, because its own clock may be wrong and a backlog can be days old.
+
+## Match levels in offline decisions
+
+The level is part of an offline decision's ID, like its offer. As a field of the report, it would be missing when another terminal reports the
+outcome first, and exactly the redeemed coupons would get the wrong level. A ranking has the ranks of all pairs of offer and level, which are shorter than scores.
+Payloads are sent only when their hash changes: a checkout waits for the ranking after each new model, and 600 payloads are about 120 kB.
+
+## Wrong guesses
+
+- New fields with defaults seemed to leave old encodings unchanged. msgspec gives a struct of 16 or more fields a three-byte header even when it omits
+  them, so the 16th field of `Offer` changed the digests of released logs and every catalogue's tag. `encode_catalogue` and `compute_change_digest` now
+  encode dictionaries, which takes 7 ms instead of 1.5 ms for 10,000 offers.
+- A new field of `Offer` also added a group to `write_epochs` when an old log was replayed. Those groups now depend on the log's format.
+- A restore that repeats `changes.sqlite` rebuilt each enrolment without its profiles. The test on a real cluster passed, because it found a copy of the
+  settings. The random histories of `test_restore_histories.py` failed.
+
+## Left
+
+- Trust uses an offer's present share for all of its rows, and does not check that a row's store has the tag.
+- The demand for evidence does not know the shares.
