@@ -3,15 +3,12 @@
 import contextlib
 import csv
 import json
-import os
-import shutil
 import threading
 from urllib.parse import urlencode, urlsplit
 
 import psutil
 import pytest
 from msgspec.structs import replace
-from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
@@ -19,39 +16,22 @@ from fedbandit.coordinator.admin.schema import METRICS_PATH
 from fedbandit.coordinator.estimates.publisher import ESTIMATOR_NAME
 from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import OFFERS, run_chain, upload_evidence
+from tests.browser import needs_browser, open_browser
 from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(shutil.which("chromedriver") is None, reason="needs chromium and chromium-driver")
+pytestmark = needs_browser
 
 MARKUP = '<img src=x onerror="document.title=1">'
 FORMULA = '=HYPERLINK("x","Crème")'
 SEGMENT = 'r&b <i>"#1"'
 LONG_NAME = "Apple" * 40
 LONG_ID = "9" * 64
-BROWSER_ARGUMENTS = (
-    "--headless",
-    "--disable-gpu",
-    "--disable-dev-shm-usage",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--no-proxy-server",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-)
 
 
 @pytest.fixture
 def browser(tmp_path):
-    options = webdriver.ChromeOptions()
-    options.accept_insecure_certs = True
-    for argument in (*BROWSER_ARGUMENTS, *(["--no-sandbox"] if os.geteuid() == 0 else [])):
-        options.add_argument(argument)
-    options.add_experimental_option("prefs", {"download.default_directory": str(tmp_path)})
-    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as browser:
-        browser.set_window_size(1280, 800)
+    with open_browser(tmp_path) as browser:
         yield browser
 
 

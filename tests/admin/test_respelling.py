@@ -1,7 +1,7 @@
 import pytest
 
-from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.respelling import check_respelled_ids
 
 
 @pytest.mark.parametrize("added_id", ["1007", "1007.0", "1007,00", "1,007", "1.007", "1 007", "\uff11007"])

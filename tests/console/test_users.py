@@ -46,7 +46,7 @@ def test_each_role_makes_exactly_its_changes(coordinator):
 
     offer_changes = {changes.UpsertOffers, changes.UpdateOffers, changes.RetireOffers, changes.SetCampaign}
     assert list_permitted("vera") == list_permitted("a") == set()
-    assert list_permitted("eda") == offer_changes
+    assert list_permitted("eda") == offer_changes | {changes.SetLevelLifts}
     assert list_permitted("ada") == set(get_args(changes.Change)) - {changes.SetAdminToken}
     assert list_permitted("admin") == set(get_args(changes.Change))
 

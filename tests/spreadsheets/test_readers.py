@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedbandit.admin.offers import describe_offer
+from fedbandit.coordinator.operator_changes.offer_import import describe_offer
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, read_offers, read_stores

@@ -21,7 +21,6 @@ from fedbandit.admin.enrolment import (
     get_store_config_path,
     write_store_files,
 )
-from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_budgets import BudgetFields, get_coordinator_budget, has_same_budget, plan_budget
 from fedbandit.admin.store_settings import keep_own_settings
@@ -42,6 +41,7 @@ from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.protocol.store_profile import StoreProfile, compute_utc_offsets
 from fedbandit.server.http import generate_token, hash_token
+from fedbandit.spreadsheets.respelling import check_respelled_ids
 from fedbandit.spreadsheets.text_cells import split_identifiers
 
 

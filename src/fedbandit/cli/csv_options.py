@@ -1,28 +1,26 @@
 """Options of the commands that read a CSV file or a date."""
 
 import functools
-import zoneinfo
 from collections.abc import Callable
-from datetime import UTC, tzinfo
+from datetime import tzinfo
 from pathlib import Path
 from typing import Any
 
 import click
 
+from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions
-from fedbandit.spreadsheets.time_cells import DATE_ORDERS, LOCAL_TIME
+from fedbandit.spreadsheets.time_cells import DATE_ORDERS, load_time_zone
 
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 TIME_ZONE_VARIABLE = "FEDBANDIT_TIME_ZONE"
 
 
 def _load_time_zone(_context: click.Context, _parameter: click.Parameter, name: str) -> tzinfo:
-    if name == "local":
-        return LOCAL_TIME
     try:
-        return UTC if name == "UTC" else zoneinfo.ZoneInfo(name)
-    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError) as error:
-        raise click.BadParameter(f"{name!r} is not an IANA time zone such as Europe/Berlin") from error
+        return load_time_zone(name)
+    except InputError as error:
+        raise click.BadParameter(str(error)) from error
 
 
 encoding_option = click.option(

@@ -32,7 +32,7 @@ from fedbandit.protocol.limits import (
 )
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, is_iana_name
 from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s, parse_rate
-from fedbandit.spreadsheets.table import Column, Row, Table, read_table
+from fedbandit.spreadsheets.table import MAX_REPORTED_ERROR_COUNT, Column, InputFile, Row, Table, read_table
 from fedbandit.spreadsheets.text_cells import (
     KeyColumn,
     is_total_label,
@@ -89,6 +89,8 @@ class CsvOptions:
     decimal_mark: str | None = None
     date_order: str | None = None
     time_zone: tzinfo = UTC
+    max_error_count: int = MAX_REPORTED_ERROR_COUNT
+    """Of a file of offers."""
 
 
 @dataclass(frozen=True)
@@ -167,7 +169,7 @@ def read_offers(path: Path, options: CsvOptions, listed: Collection[Offer] | Non
 
 
 def read_offer_updates(
-    path: Path, options: CsvOptions, listed: Collection[Offer] | None
+    path: InputFile, options: CsvOptions, listed: Collection[Offer] | None
 ) -> tuple[list[Offer], tuple[str, ...]]:
     """Return the result of `read_offers`, and the fields of `Offer` that the file has no column for."""
     table = read_columns(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options, MAX_OFFER_COUNT)
@@ -180,14 +182,25 @@ def read_offer_updates(
     for column in _CAP_COLUMNS:
         if column.name in table.titles and not any(row.cells[column.name] for row in table.rows):
             logger.warning("%s: the column %s is empty, and this version enforces no caps", path, column.name)
-    return table.parse_rows(parser.parse_offer), parser.list_absent_fields(table.titles)
+    return table.parse_rows(parser.parse_offer, options.max_error_count), parser.list_absent_fields(table.titles)
 
 
 def parse_offer_cells(cells: Mapping[str, str], date_order: str | None = None, time_zone: tzinfo = UTC) -> Offer:
     """Parse one offer from the texts of command-line arguments, by column name."""
+    return parse_offer_update(cells, date_order, time_zone, ())[0]
+
+
+def parse_offer_update(
+    cells: Mapping[str, str], date_order: str | None, time_zone: tzinfo, listed: Collection[Offer]
+) -> tuple[Offer, tuple[str, ...]]:
+    """Like `read_offer_updates`, for the arguments or the form fields of one offer."""
+
+    def parse_row(parser: _OfferParser, row: Row) -> tuple[Offer, tuple[str, ...]]:
+        return parser.parse_offer(row), parser.list_absent_fields(cells) if listed else ()
+
     if _AMBIGUOUS_COMMA.fullmatch(value := cells.get("value", "")):
         raise InputError(f"value {value!r} is ambiguous; write it without a comma, like 1.25 or 1250")
-    return _parse_arguments(cells, _OfferParser.parse_offer, date_order, time_zone)
+    return _parse_arguments(cells, parse_row, date_order, time_zone, listed)
 
 
 def parse_period(start: str, end: str, date_order: str | None, time_zone: tzinfo) -> tuple[float, float | None]:
@@ -196,11 +209,15 @@ def parse_period(start: str, end: str, date_order: str | None, time_zone: tzinfo
 
 
 def _parse_arguments(
-    cells: Mapping[str, str], parse_row: Callable[["_OfferParser", Row], T], date_order: str | None, time_zone: tzinfo
+    cells: Mapping[str, str],
+    parse_row: Callable[["_OfferParser", Row], T],
+    date_order: str | None,
+    time_zone: tzinfo,
+    listed: Collection[Offer] = (),
 ) -> T:
     row, options = Row(1, cells), CsvOptions(decimal_mark=".", date_order=date_order, time_zone=time_zone)
     try:
-        return parse_row(_OfferParser([row], options), row)
+        return parse_row(_OfferParser([row], options, listed), row)
     except ValueError as error:
         raise InputError(str(error)) from error
 
@@ -303,7 +320,7 @@ def _refuse_cap(text: str) -> None:
 
 
 def read_columns(
-    path: Path, columns: Sequence[Column], options: CsvOptions, max_row_count: int, key_column_count: int = 3
+    path: InputFile, columns: Sequence[Column], options: CsvOptions, max_row_count: int, key_column_count: int = 3
 ) -> Table:
     """A row of data fills the first `key_column_count` columns."""
     table = read_table(path, columns, options.encoding, max_row_count)

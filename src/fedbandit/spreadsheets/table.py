@@ -7,7 +7,7 @@ import unicodedata
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from fedbandit.protocol.errors import InputError
 
@@ -26,6 +26,21 @@ _ERROR_CELL = re.compile(
     r"|\u00dcBERLAUF|OVERLOOP|PROPAGATION|EPARS|ESPANSIONE|DESBORDAMIENTO|DESPEJAR|KALK)!"
 )
 """In English, Dutch, French, German, Italian, Portuguese and Spanish."""
+
+
+@dataclass(frozen=True)
+class UploadedFile:
+    name: str
+    content: bytes
+
+    def __str__(self) -> str:
+        return self.name
+
+    def open(self, mode: Literal["rb"]) -> io.BytesIO:
+        return io.BytesIO(self.content)
+
+
+InputFile = Path | UploadedFile
 
 
 @dataclass(frozen=True)
@@ -56,7 +71,7 @@ class Row:
 
 @dataclass
 class Table:
-    path: Path
+    path: InputFile
     rows: list[Row] = field(default_factory=list)
     ignored_columns: list[str] = field(default_factory=list)
     titles: dict[str, str] = field(default_factory=dict)
@@ -65,7 +80,7 @@ class Table:
     rows_above_header: list[Row] = field(default_factory=list)
     """Those lines that are not blank, split like `rows`."""
 
-    def parse_rows(self, parse_row: Callable[[Row], T]) -> list[T]:
+    def parse_rows(self, parse_row: Callable[[Row], T], max_error_count: int = MAX_REPORTED_ERROR_COUNT) -> list[T]:
         """Return every parsed row, or raise one InputError that lists the first invalid rows."""
         results, errors = [], []
         for row in self.rows:
@@ -73,8 +88,8 @@ class Table:
                 results.append(parse_row(row))
             except ValueError as error:
                 errors.append(f"{self.path}, line {row.line_number}: {error}")
-                if len(errors) == MAX_REPORTED_ERROR_COUNT:
-                    errors.append(f"stopped after {MAX_REPORTED_ERROR_COUNT} errors")
+                if len(errors) == max_error_count:
+                    errors.append(f"stopped after {max_error_count} errors")
                     break
         if errors:
             raise InputError("\n".join(errors))
@@ -82,7 +97,7 @@ class Table:
 
 
 def read_table(
-    path: Path, columns: Sequence[Column], encoding: str, max_row_count: int, *, may_be_empty: bool = False
+    path: InputFile, columns: Sequence[Column], encoding: str, max_row_count: int, *, may_be_empty: bool = False
 ) -> Table:
     """Read the rows below the first line that names every required column. Blank rows are skipped."""
     lines = io.StringIO(_read_text(path, encoding), newline=None).readlines()
@@ -153,7 +168,7 @@ def read_table(
 
 
 def _filter_data_records(
-    path: Path, records: Iterator[tuple[int, list[str]]], header: Sequence[str], columns: Sequence[Column]
+    path: InputFile, records: Iterator[tuple[int, list[str]]], header: Sequence[str], columns: Sequence[Column]
 ) -> Iterator[tuple[int, list[str]]]:
     """Skip blank records, separator lines and the repeated headers of concatenated files."""
     indexes, titles = _map_columns(header, columns), list(map(_normalize_title, header))
@@ -178,7 +193,7 @@ def _has_mixed_spacing(line: str, delimiter: str) -> bool:
     return len({cell.startswith(" ") for cell in cells if cell.strip()}) > 1
 
 
-def _read_text(path: Path, encoding: str) -> str:
+def _read_text(path: InputFile, encoding: str) -> str:
     with path.open("rb") as file:
         data = file.read(MAX_FILE_BYTES + 1)
     if len(data) > MAX_FILE_BYTES:
@@ -197,7 +212,7 @@ def _read_text(path: Path, encoding: str) -> str:
         ) from error
 
 
-def _find_header(path: Path, lines: Sequence[str], columns: Sequence[Column]) -> tuple[int, str]:
+def _find_header(path: InputFile, lines: Sequence[str], columns: Sequence[Column]) -> tuple[int, str]:
     """Return the header's line index and the delimiter under which it names every required column."""
     required = [column.name for column in columns if column.is_required]
     fewest_missing = len(required)
@@ -236,7 +251,7 @@ def _normalize_title(title: str) -> str:
 
 
 def _read_records(
-    path: Path, lines: Sequence[str], start: int, delimiter: str, verbatim_indexes: Container[int]
+    path: InputFile, lines: Sequence[str], start: int, delimiter: str, verbatim_indexes: Container[int]
 ) -> Iterator[tuple[int, list[str]]]:
     """Yield each record's first line number and its cells, in NFC and with runs of white space collapsed.
 

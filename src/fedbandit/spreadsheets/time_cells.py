@@ -2,8 +2,11 @@
 
 import contextlib
 import re
+import zoneinfo
 from collections.abc import Iterable
 from datetime import UTC, date, datetime, time, timedelta, timezone, tzinfo
+
+from fedbandit.protocol.errors import InputError
 
 DATE_ORDERS = ("dmy", "mdy", "ymd")
 LOCAL_TIME = timezone(timedelta(), "local")
@@ -92,6 +95,15 @@ class TimeParser:
                 f"is not a valid date in the order {invalid_orders[0]}; correct it, or write it as {choices}"
             )
         raise ValueError(f"is ambiguous; write it as {choices}")
+
+
+def load_time_zone(name: str) -> tzinfo:
+    if name == "local":
+        return LOCAL_TIME
+    try:
+        return UTC if name == "UTC" else zoneinfo.ZoneInfo(name)
+    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError) as error:
+        raise InputError(f"{name[:100]!r} is not an IANA time zone such as Europe/Berlin") from error
 
 
 def format_time(time_s: float) -> str:

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.holdout.assignment import FILE_NAME, Assignment, draw_blocks, load_assignment, save_assignment
 from fedbandit.admin.holdout.comparison import compare_groups
-from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import create_config_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
@@ -18,6 +17,7 @@ from fedbandit.coordinator.admin.formatting import format_gain, format_minute, f
 from fedbandit.coordinator.operator_changes.changes import SetHoldout
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions
+from fedbandit.spreadsheets.respelling import check_respelled_ids
 from fedbandit.spreadsheets.store_totals import read_store_totals
 
 

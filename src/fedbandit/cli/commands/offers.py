@@ -7,7 +7,6 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from fedbandit.admin.offers import describe_offer, plan_import
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options, add_date_options
@@ -27,6 +26,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     SetLevelLifts,
     UpdateOffers,
 )
+from fedbandit.coordinator.operator_changes.offer_import import describe_offer, plan_import
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_LEVEL_LIFT, MIN_LEVEL_LIFT

@@ -9,7 +9,7 @@ from fedbandit.coordinator.admin.guards import FormHandler, guard_api, guard_for
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
 from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry
-from fedbandit.coordinator.console import audit_page, paths, sign_in
+from fedbandit.coordinator.console import audit_page, flyer, offer_form, offer_list, paths, sign_in
 from fedbandit.coordinator.console.rendering import HTML_TYPE
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReply
 from fedbandit.coordinator.reporting.dispatch import RouteHandler
@@ -160,6 +160,9 @@ _PAGES: dict[str, tuple[Permission, RouteHandler]] = {
     schema.DASHBOARD_STORES_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_stores),
     schema.DASHBOARD_ESTIMATES_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_estimates),
     schema.DASHBOARD_GAINS_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_gains),
+    paths.OFFERS: (Permission.READ, offer_list.get_offers),
+    paths.OFFER: (Permission.EDIT, offer_form.get_form),
+    paths.FLYER: (Permission.EDIT, flyer.get_form),
     paths.CHANGES: (Permission.READ, audit_page.get_changes),
     paths.CHANGES_EXPORT: (Permission.READ, handlers.get_audit_trail),
 }
@@ -167,6 +170,10 @@ _PAGES: dict[str, tuple[Permission, RouteHandler]] = {
 _FORMS: dict[str, tuple[Permission, FormHandler]] = {
     paths.SIGN_IN: (Permission.PUBLIC, sign_in.sign_in),
     paths.SIGN_OUT: (Permission.PUBLIC, sign_in.sign_out),
+    paths.OFFER: (Permission.EDIT, offer_form.save_offer),
+    paths.OFFER_STATE: (Permission.EDIT, offer_list.change_offer_state),
+    paths.FLYER: (Permission.EDIT, flyer.preview_flyer),
+    paths.FLYER_APPLY: (Permission.EDIT, flyer.apply_flyer),
 }
 
 PERMISSIONS = {

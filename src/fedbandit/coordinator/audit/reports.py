@@ -10,7 +10,7 @@ from msgspec import Meta
 from fedbandit.coordinator.audit.differences import Difference
 from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail, Interface
 from fedbandit.protocol.limits import MAX_TIME_S, Count, Seconds
-from fedbandit.spreadsheets.time_cells import format_time
+from fedbandit.spreadsheets.time_cells import format_offer_time, format_time
 
 ENTRIES_PER_STEP = 500
 DIFFERENCES_PER_STEP = 200
@@ -153,6 +153,8 @@ def describe_omission(entry: ChangeEntry) -> str:
 
 
 def _format_value(name: str, value: Any) -> Any:
+    if name in ("local_start_s", "local_end_s"):
+        return format_offer_time(None, value)
     if name in _UNITS_PER_SECOND and isinstance(value, int | float):
         return format_time(value / _UNITS_PER_SECOND[name]) if value else None
     return msgspec.json.encode(value).decode() if isinstance(value, bool | list | dict) else value

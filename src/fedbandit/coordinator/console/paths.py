@@ -2,5 +2,10 @@
 
 SIGN_IN = "/dashboard/sign-in"
 SIGN_OUT = "/dashboard/sign-out"
+OFFERS = "/dashboard/offers"
+OFFER = "/dashboard/offers/edit"
+OFFER_STATE = "/dashboard/offers/state"
+FLYER = "/dashboard/flyer"
+FLYER_APPLY = "/dashboard/flyer/apply"
 CHANGES = "/dashboard/changes"
 CHANGES_EXPORT = "/dashboard/export/changes"

@@ -46,6 +46,7 @@ class Visitor(NamedTuple):
         return self.has_session and self.principal is not None and self.principal.has_permission(Permission.EDIT)
 
 
+_ENVIRONMENT.filters["describe_difference"] = audit.describe_difference
 _ENVIRONMENT.globals.update(
     audit=audit,
     dates=schema.DashboardQuery(),

@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from fedbandit.admin.respelling import check_respelled_ids
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.spreadsheets.respelling import check_respelled_ids
 from fedbandit.spreadsheets.text_cells import format_identifiers
 from fedbandit.spreadsheets.time_cells import format_offer_time
 

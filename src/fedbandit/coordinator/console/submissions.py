@@ -1,0 +1,64 @@
+"""Turns a submitted form into a command.
+
+Invariant: a form's command ID is a hash of all its fields, one of which is random. The same submission therefore
+applies once, on any replica, and a form that is edited and submitted again is a new command.
+"""
+
+import hashlib
+import secrets
+from collections.abc import Callable
+from urllib.parse import urlencode
+
+import msgspec
+
+from fedbandit.coordinator.admin.handlers import submit_command
+from fedbandit.coordinator.console import paths
+from fedbandit.coordinator.console.forms import CSRF_FIELD, Form
+from fedbandit.coordinator.console.rendering import build_redirect
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, is_recall
+from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.state.commands import ApplyChange
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.limits import Count
+from fedbandit.server.http import HttpRequest, Response
+
+
+class Basis(msgspec.Struct, frozen=True):
+    """The hidden fields of every form that makes a change. The position is that of the state which its page showed."""
+
+    base_epoch: Count
+    base_number: Count
+    nonce: str
+
+
+def build_basis_fields(position: ChangePosition) -> dict[str, object]:
+    return msgspec.structs.asdict(Basis(*position, secrets.token_hex(16)))
+
+
+async def submit_form(
+    coordinator: Coordinator, request: HttpRequest, form: Form, build_change: Callable[[], Change]
+) -> Response:
+    """Redirect to the result. Raises `InputError`, or `RefusedError` with `CONFLICT` if the page was out of date.
+
+    `build_change` is not called for a repeated submission, whose own effect could make it fail.
+    """
+    try:
+        basis = msgspec.convert(form.fields, Basis, strict=False)
+    except msgspec.ValidationError as error:
+        raise ProtocolError(f"invalid form: {error}") from error
+    fields = sorted(item for item in form.fields.items() if item[0] != CSRF_FIELD)
+    command_id = hashlib.sha256(msgspec.json.encode([request.path, fields])).hexdigest()[:32]
+    if command_id not in coordinator.state.change_receipts:
+        change, base = build_change(), ChangePosition(basis.base_epoch, basis.base_number)
+        # With `is_retry`, only a later reinstatement stops a recall, and an edit of the offer does not.
+        command = ApplyChange(
+            command_id,
+            request.token_hash,
+            change,
+            keeps_period_start=True,
+            base_position=base,
+            is_retry=is_recall(change),
+            interface="page",
+        )
+        await submit_command(coordinator, command)
+    return build_redirect(f"{paths.OFFERS}?{urlencode({'applied': command_id})}")

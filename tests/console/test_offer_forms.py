@@ -1,0 +1,184 @@
+"""The forms that change offers, as plain HTTP requests to one replica that has a report process."""
+
+import html
+import re
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from fedbandit.coordinator.console import forms, paths
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import ProtocolError
+from fedbandit.server.http import HttpRequest
+from tests.admin.test_report_process import find_reporter, run_chain_with_reporters
+from tests.console.harness import FormClient, create_user
+
+MULTIPART_TYPE = "multipart/form-data; boundary=----boundary"
+
+
+@pytest.fixture(scope="module")
+def chain(tmp_path_factory):
+    with run_chain_with_reporters(tmp_path_factory.mktemp("forms") / "chain", 1) as chain:
+        find_reporter(chain, 0)
+        chain.client = FormClient(chain).start_session("eda", create_user(chain, "eda", "editor"))
+        yield chain
+
+
+def encode_multipart(fields, file_name=None, content=b""):
+    parts = [(f'name="{name}"', value.encode()) for name, value in fields.items()]
+    parts += [(f'name="file"; filename="{file_name}"', content)] * (file_name is not None)
+    template = b"------boundary\r\nContent-Disposition: form-data; %b\r\n\r\n%b\r\n"
+    return b"".join(template % (head.encode(), body) for head, body in parts) + b"------boundary--\r\n"
+
+
+def read_form(page, action):
+    """Return the values of the hidden and text fields."""
+    text = re.search(f'<form[^>]* action="{action}".*?</form>', page.text, re.DOTALL)[0]
+    return {
+        name: html.unescape(value) for name, value in re.findall(r'<input [^>]*?name="(\w+)" value="([^"]*)"', text)
+    }
+
+
+def open_offer(chain, offer_id=""):
+    return read_form(chain.client.get(f"{paths.OFFER}?offer_id={offer_id}"), paths.OFFER)
+
+
+def upload_flyer(chain, content, **fields):
+    body = encode_multipart({"csrf_token": chain.client.get_csrf_token()} | fields, "März.csv", content)
+    return chain.client.send("POST", paths.FLYER, body, {"Content-Type": MULTIPART_TYPE})
+
+
+def find_offer(chain, offer_id):
+    return next(each for each in chain.admin.get_catalogue().offers if each.offer_id == offer_id)
+
+
+def test_repeated_submission_applies_and_is_recorded_once(chain):
+    fields = open_offer(chain) | {"offer_id": "tea", "name": "Tea", "value": "2"}
+    first = chain.client.post(paths.OFFER, fields)
+    chain.run_command("offers", "revalue", "tea", "3")
+    second = chain.client.post(paths.OFFER, fields)
+    assert (first.status, second.status, second.headers["location"]) == (303, 303, first.headers["location"])
+    assert find_offer(chain, "tea").value == 3
+    assert [(each.user, each.interface) for each in chain.admin.get_changes(id="tea")] == [
+        ("eda", "page"),
+        ("(admin token)", "cli"),
+    ]
+    page = chain.client.post(paths.OFFER, fields | {"value": "4"})
+    assert page.status == 400 and "exists" in page.text
+
+
+def test_edit_writes_only_the_edited_fields(chain):
+    offer = Offer("exact", name="Two\nlines", value=1.2345678901, start_s=1e9 + 0.25, is_paused=True, prior_rate=1e-7)
+    chain.admin.submit_change(UpsertOffers((offer,)))
+    edits = {"end": "2090-07-01", "time_zone": "Europe/Berlin"}
+    assert chain.client.post(paths.OFFER, open_offer(chain, "exact") | edits).status == 303
+    (difference,) = chain.admin.get_changes(limit="1")[0].differences
+    assert (difference.old, difference.new) == ({"end_s": None}, {"end_s": 3802629600.0})
+
+
+def test_form_sets_a_payload_and_a_local_date(chain):
+    fields = {"offer_id": "local", "name": "L", "value": "1", "payload": " a\r\nb", "end": "2090-07-01"}
+    page = chain.client.post(paths.OFFER, open_offer(chain) | fields | {"time_zone": "local"})
+    text = chain.client.get(page.headers["location"]).text
+    assert "local_end_s 2090-07-02T00:00:00 local" in text and "until 2090-07-02T00:00:00 local" in text
+    assert find_offer(chain, "local").payload == " a\nb"
+
+
+@pytest.mark.parametrize(
+    ("edits", "expected"),
+    [
+        ({"value": "0"}, "must be above 0"),
+        ({"value": "1,250"}, "ambiguous"),
+        ({"name": "x" * 201}, "200"),
+        ({"segments": "moon"}, "no store is in the segment"),
+        ({"start": "2090-01-02", "end": "2090-01-01"}, "is not after start"),
+        ({"end": "2090-01-01", "time_zone": "../x"}, "not an IANA time zone"),
+    ],
+)
+def test_invalid_edit_is_refused_and_stays_in_the_form(chain, edits, expected):
+    position = chain.admin.get_position()
+    page = chain.client.post(paths.OFFER, open_offer(chain, "apple") | edits)
+    assert page.status == 400 and expected in page.text
+    assert read_form(page, paths.OFFER).items() >= edits.items()
+    assert chain.admin.get_position() == position
+
+
+def test_outdated_page_can_pause_an_edited_offer_but_cannot_undo_a_pause(chain):
+    def open_list():
+        return read_form(chain.client.get(paths.OFFERS), paths.OFFER_STATE)
+
+    fields = open_list()
+    chain.run_command("offers", "revalue", "bread", "7")
+    assert chain.client.post(paths.OFFER_STATE, fields | {"pause": "bread"}).status == 303
+    fields = open_list()
+    chain.run_command("offers", "pause", "bread")
+    assert chain.client.post(paths.OFFER_STATE, fields | {"resume": "bread"}).status == 409
+    assert chain.client.post(paths.OFFER_STATE, open_list() | {"retire": "bread"}).status == 400
+    assert find_offer(chain, "bread").is_paused
+
+
+def test_flyer_shows_every_error_and_warning(chain):
+    rows = "".join(f"new-{index},New,free,x\n" for index in range(30))
+    page = upload_flyer(chain, f"offer_id,name,value,colour\n{rows}".encode())
+    assert page.status == 400 and "ignoring the columns" in page.text
+    assert re.findall(r"März.csv, line (\d+): value", page.text) == list(map(str, range(2, 32)))
+    assert "not valid utf-8" in upload_flyer(chain, b"offer_id,name,value\na,Cr\xe8me,1\n").text
+    assert "name Crème" in upload_flyer(chain, b"offer_id,name,value\na,Cr\xe8me,1\n", encoding="cp1252").text
+    assert "the limit is" in upload_flyer(chain, b"x" * 9_000_000).text
+
+
+def test_large_flyer_applies_unless_one_of_its_offers_has_changed_since_the_preview(chain):
+    def preview_flyer():
+        rows = "".join(f"flyer-{index},{'Name ' * 20}{index},1.5\n" for index in range(2_000))
+        return read_form(upload_flyer(chain, f"offer_id,name,value\napple,Apple,9\n{rows}".encode()), paths.FLYER_APPLY)
+
+    fields = preview_flyer()
+    chain.run_command("offers", "pause", "apple")
+    assert chain.client.post(paths.FLYER_APPLY, fields).status == 409
+    fields = preview_flyer()
+    assert [chain.client.post(paths.FLYER_APPLY, fields).status for _ in range(2)] == [303, 303]
+    assert (find_offer(chain, "apple").value, find_offer(chain, "apple").is_paused) == (9, True)
+    (entry,) = chain.admin.get_changes(id="flyer-1999")
+    assert entry.omitted_count == 0
+    assert "Page 2 of 20" in chain.client.get(f"{paths.OFFERS}?search=FLYER&page=2").text
+    forged = fields | {"change": '{"type": "remove_user", "name": "eda"}'}
+    assert chain.client.post(paths.FLYER_APPLY, forged).status == 400
+
+
+def parse_body(body, content_type):
+    return forms.parse_form(HttpRequest("POST", "/", "", b"", body, headers={"content-type": content_type}))
+
+
+@given(
+    text=st.text(),
+    content=st.binary() | st.lists(st.sampled_from([b"\r", b"\n", b"-", b"\x85", b"\x0c"])).map(b"".join),
+)
+def test_multipart_body_keeps_every_byte(text, content):
+    form = parse_body(encode_multipart({"text": text}, "März.csv", content), MULTIPART_TYPE)
+    assert form == forms.Form({"text": text}, {"file": ("März.csv", content)})
+
+
+@given(data=st.data(), content_type=st.sampled_from([MULTIPART_TYPE, "multipart/form-data", ""]))
+def test_damaged_form_is_parsed_or_refused(data, content_type):
+    body = encode_multipart({"a": "b"}, "c.csv", b"d")
+    start = data.draw(st.integers(0, len(body)))
+    inserted = data.draw(st.binary(max_size=4) | st.text("\";=*'%\r\n:(", max_size=6).map(str.encode))
+    try:
+        form = parse_body(body[:start] + inserted + body[start + data.draw(st.integers(0, 20)) :], content_type)
+    except ProtocolError:
+        return
+    assert all("".join(item).encode() is not None for item in form.fields.items())
+
+
+def test_page_of_changes_leads_to_every_entry_and_difference(chain):
+    chain.admin.submit_change(UpsertOffers(tuple(Offer(f"paged-{index}") for index in range(15))))
+    link = re.search(r'href="([^"]*)">5 more, as CSV', chain.client.get(paths.CHANGES).text)[1]
+    assert chain.client.get(html.unescape(link)).text.count("paged-") == 15
+    for value in range(2, 53):
+        chain.admin.submit_change(UpdateOffers(("paged-0",), value=value))
+    first = chain.client.get(f"{paths.CHANGES}?id=paged-0&action=update_offers&user=&first_day=2020-01-01").text
+    second = chain.client.get(paths.CHANGES + html.unescape(re.search(r'href="([^"]*)">Older', first)[1])).text
+    assert re.findall(r"-&gt; (\d+)", first + second) == list(map(str, range(52, 1, -1)))
+    assert "Older" not in second
