@@ -1,12 +1,15 @@
 """A real store learner whose customers have match levels."""
 
 import heapq
+from dataclasses import replace
 
 import numpy as np
 
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.matching import state as layout
 from fedbandit.learning.view.delay import get_delay_bins
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.limits import NO_MATCH_LEVEL
 from tests.learning.samples import START_S, create_catalogue
 
@@ -16,16 +19,23 @@ LEVEL_SHARES = [0.4, 0.4, 0.15, 0.05]
 class MatchedStore:
     """`rates` are by level and offer. Each checkout draws each offer's level from `level_shares`."""
 
-    def __init__(self, rates, catalogue=None, median_delay_s=0.0, level_shares=LEVEL_SHARES, seed=0):
+    def __init__(self, rates, catalogue=None, median_delay_s=0.0, level_shares=LEVEL_SHARES, seed=0, has_view=False):
         self.rates, self.median_delay_s, self.rng = np.array(rates, float), median_delay_s, np.random.default_rng(seed)
         self.level_shares, self.now_s, self._reports = level_shares, START_S, []
-        self.learner = StoreLearner(START_S)
+        self.learner, self._has_view = StoreLearner(START_S), has_view
         self.set_catalogue(catalogue or create_catalogue(self.rates.shape[1]))
 
     def set_catalogue(self, catalogue):
         self.catalogue = catalogue
-        self.learner.set_offers(catalogue, None, self.now_s)
+        self.learner.set_offers(catalogue, self._create_model() if self._has_view else None, self.now_s)
         self.learner.advance(self.now_s)
+
+    def _create_model(self):
+        """Return a model that knows each offer's mean rate to about 10%."""
+        ones = np.ones(self.rates.shape[1])
+        prior = create_default_prior(ones, self.level_shares @ self.rates, self.now_s)
+        prior = replace(prior, mean_variance=0.01 * ones, level_variance=0.03)
+        return SegmentModel(np.arange(len(ones)), prior, (), 600.0)
 
     def get_lifts(self):
         """Return the estimates by level and offer, in the learner's order."""

@@ -3,8 +3,8 @@
     log rate[level, offer] = log view's rate + base[offer] + shared[level] + departure[level, offer]
 
 `base` has a flat prior. The view is one more observation: the rate's mean over the levels is the view's, times the
-store's common factor. Each hypothesis has its own variance of the departures. The first says that levels are useless,
-and the last ignores the catalogue. Given a hypothesis, the departures and `base` are integrated out offer by offer.
+store's common factor. Each hypothesis has its own priors of the shared lifts and of the departures, from useless levels
+to lifts that differ for every offer. Given a hypothesis, the departures and `base` are integrated out offer by offer.
 That leaves -2 log likelihood as a quadratic form in (shared[0], ..., shared[-1], common factor, 1).
 
 Arrays have the axes (hypothesis, store, level, offer), or the last of them.
@@ -21,7 +21,6 @@ from fedbandit.learning.store.matching.parameters import MatchParameters
 from fedbandit.learning.store.state import Table
 
 _LINEARIZATION_SIZE = 2.0  # The redemptions that the previous estimate stands for in the point of linearization.
-_USELESS_VARIANCE = 1e-6
 _MAX_LOG_LIFT = 5.0
 
 
@@ -37,14 +36,6 @@ class Counts(NamedTuple):
     expected: Table
     shares: Table
     lifts: Table
-
-
-class LiftPrior(NamedTuple):
-    """By store and level, the mean and the variance of the shared log lifts. By store, that of the common factor."""
-
-    mean: FloatArray
-    variance: FloatArray
-    common_variance: Table
 
 
 class Lifts(NamedTuple):
@@ -69,8 +60,7 @@ class Likelihood:
     """`forms` has the quadratic form of each hypothesis and store."""
 
     def __init__(self, counts: Counts, view_variance: Table | float, parameters: MatchParameters) -> None:
-        self._parameters = parameters
-        self._variances = np.array([0.0, *parameters.departure_variances], counts.lifts.dtype)[:, None, None, None]
+        self._variances = np.array(parameters.hypotheses, counts.lifts.dtype)[:, -1, None, None, None]
         information, self._observed, mean_observed = self._linearize_counts(counts)
         inflation = 1.0 + self._variances * information
         self._precision = precision = information / inflation
@@ -108,21 +98,14 @@ class Likelihood:
         mean_observed = sum_levels(self._redemption_shares * log_rate) - np.log(mean_rate)
         return information, log_rate + redeemed / information - 1.0, mean_observed
 
-    def infer_lifts(self, ended_forms: FloatArray, prior: LiftPrior) -> Lifts:
-        forms, dtype = self.forms + ended_forms, self._observed.dtype
-        mean, variance = np.zeros((2, *forms.shape[:2], forms.shape[2] - 1))
-        mean[1:, :, :-1], variance[1:, :, :-1], variance[0] = prior.mean, prior.variance, _USELESS_VARIANCE
-        mean[-1], variance[-1] = 0.0, self._parameters.lift_variance
-        variance[..., -1] = prior.common_variance
-        precision = forms[..., :-1, :-1] + np.eye(mean.shape[-1]) / variance[..., None]
-        covariance, score = np.linalg.inv(precision), mean / variance - forms[..., :-1, -1]
-        unknowns = np.ones((*forms.shape[:2], 1, forms.shape[2]))
-        unknowns[..., :-1] = score[..., None, :] @ covariance
-        deviance = (np.log(variance) + mean**2 / variance - score * unknowns[..., 0, :-1]).sum(axis=-1)
-        log_weights = -0.5 * (deviance + forms[..., -1, -1] + np.linalg.slogdet(precision)[1])
-        useless_probability = self._parameters.useless_probability
-        log_weights[0] += np.log(useless_probability / (1.0 - useless_probability) * (len(forms) - 1))
-        probabilities = compute_softmax(log_weights).astype(dtype)[..., None, None]
+    def infer_lifts(self, prior_forms: FloatArray, common_variance: Table) -> Lifts:
+        """`prior_forms` are like `forms`. `common_variance` is by store, that of the common factor's prior."""
+        forms, dtype = self.forms + prior_forms, self._observed.dtype
+        forms[..., -2, -2] += 1.0 / common_variance
+        covariance, unknowns = np.linalg.inv(forms[..., :-1, :-1]), np.ones_like(forms[..., :1, :])
+        unknowns[..., :-1] = -forms[..., -1:, :-1] @ covariance
+        deviance = (unknowns @ forms[..., -1:])[..., 0, 0] - np.linalg.slogdet(covariance)[1]
+        probabilities = compute_softmax(-0.5 * deviance).astype(dtype)[..., None, None]
 
         unknowns = unknowns.astype(dtype)
         shared, base = unknowns[..., 0, :-2, None], unknowns @ self._base_row / self._base_precision

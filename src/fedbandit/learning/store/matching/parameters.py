@@ -3,11 +3,32 @@
 from typing import NamedTuple
 
 
+class Hypothesis(NamedTuple):
+    """How much levels matter.
+
+    Attributes:
+        initial_share: The part of the initial log lifts that it expects.
+        shared_variance: Of a level's shared lift around that.
+        departure_variance: Of an offer's lift around the shared one.
+    """
+
+    probability: float
+    initial_share: float
+    shared_variance: float
+    departure_variance: float
+
+
 class MatchParameters(NamedTuple):
-    useless_probability: float = 0.3  # That no level has a lift.
-    lift_variance: float = 1.0  # Of a level's shared lift.
-    catalogue_variance: float = 0.3  # The same around an initial lift of the catalogue.
-    departure_variances: tuple[float, ...] = (0.04, 0.2, 1.5)  # Equally likely. Of an offer from the shared lift.
+    hypotheses: tuple[Hypothesis, ...] = (
+        Hypothesis(0.55, 0.0, 1e-6, 0.0),
+        Hypothesis(0.2, 0.3, 0.06, 0.008),
+        Hypothesis(0.15, 1.0, 0.6, 0.05),
+        Hypothesis(0.07, 1.0, 0.6, 0.25),
+        Hypothesis(0.03, 0.0, 1.0, 1.5),
+    )
+    default_lifts: tuple[float, ...] = (1.0, 1.8, 3.2, 5.6)  # Without the catalogue's. Most labels are ordered so.
+    scale_variance: float = 1.0  # Of a factor on all initial log lifts, over a hypothesis's `shared_variance`.
+    catalogue_odds: float = 8.0  # Multiplies the odds of a hypothesis that expects the catalogue's lifts.
     drift_variance: float = 0.03  # Between an offer's present rate and its mean over the store's evidence.
     optimism: float = 0.7  # Scales the z-score with which an uncertain lift is explored.
     horizon_discount: float = 10.0  # Of an offer's horizon, per unit of variance between its customers' log lifts.

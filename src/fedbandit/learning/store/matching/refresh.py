@@ -1,6 +1,6 @@
 """The lifts' part of a refresh. It follows that of the posterior, and corrects its result for the new lifts."""
 
-from typing import NamedTuple
+import functools
 
 import numpy as np
 
@@ -8,7 +8,7 @@ from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.store import state as offer_layout
 from fedbandit.learning.store.likelihood import TINY, sum_offers
 from fedbandit.learning.store.matching import state as layout
-from fedbandit.learning.store.matching.fit import Counts, LiftPrior, Lifts, Likelihood, sum_levels
+from fedbandit.learning.store.matching.fit import Counts, Lifts, Likelihood, sum_levels
 from fedbandit.learning.store.matching.parameters import MatchParameters
 from fedbandit.learning.store.matching.state import MatchState
 from fedbandit.learning.store.posterior import Refresh
@@ -21,19 +21,22 @@ _MIN_SAMPLE_COUNT = 1e-3
 _ENDED_VIEW_VARIANCE = 10.0  # An ended offer is compared only with itself.
 
 
-class InitialLifts(NamedTuple):
-    """By level, the prior of the shared log lifts."""
+@functools.lru_cache(maxsize=4)
+def create_initial_lifts(level_lifts: tuple[float, ...], level_count: int, parameters: MatchParameters) -> FloatArray:
+    """Return -2 log prior density of each hypothesis and its shared log lifts, as a quadratic form of `fit`.
 
-    mean: FloatArray
-    variance: FloatArray
-
-
-def create_initial_lifts(level_lifts: tuple[float, ...], level_count: int, parameters: MatchParameters) -> InitialLifts:
-    """A level past the end of the catalogue's `level_lifts` is expected to have their mean log lift."""
-    known = np.log(level_lifts[:level_count] or [1.0])
-    mean, variance = np.zeros(level_count), np.full(level_count, parameters.lift_variance)
-    mean[: len(known)], variance[: len(level_lifts)] = known - known.mean(), parameters.catalogue_variance
-    return InitialLifts(mean, variance)
+    A level past the end of the catalogue's `level_lifts` is expected to have their mean log lift. Their common scale is
+    uncertain too, so levels that contradict them cast doubt on the others.
+    """
+    known, initial = np.log(level_lifts or parameters.default_lifts), np.zeros(level_count)
+    initial[: len(known)] = (known - known.mean())[:level_count]
+    probabilities, shares, variances, _ = np.array(parameters.hypotheses).T[..., None, None]
+    covariance = variances * (np.eye(level_count) + parameters.scale_variance * np.outer(initial, initial))
+    residuals = np.eye(level_count, level_count + 2) - shares * np.outer(initial, np.eye(level_count + 2)[-1])
+    forms: FloatArray = residuals.swapaxes(1, 2) @ np.linalg.solve(covariance, residuals)
+    probabilities *= parameters.catalogue_odds ** (shares * bool(level_lifts))
+    forms[:, -1, -1] += np.linalg.slogdet(covariance)[1] - 2 * np.log(probabilities[:, 0, 0])
+    return forms[:, None]
 
 
 def refresh_lifts(
@@ -42,7 +45,7 @@ def refresh_lifts(
     refresh: Refresh,
     priors: StorePriors,
     slots: IntArray,
-    initial_lifts: InitialLifts,
+    initial_lifts: FloatArray,
     parameters: MatchParameters,
 ) -> Table:
     """Update `state`, the exposures in `evidence` and `refresh.index_table`. Return what multiplies an offer's index.
@@ -59,8 +62,10 @@ def refresh_lifts(
     loadings = priors.loadings[slots, : priors.factor_count[slots].max()]
     view_variance = priors.variance[slots] + (loadings[:, 1:] ** 2).sum(axis=1) + parameters.drift_variance
     counts = _collect_counts(cells, priors.rate[slots, None])
-    prior = LiftPrior(*initial_lifts, loadings[:, 0, 0] ** 2 + parameters.drift_variance)
-    posterior = Likelihood(counts, view_variance[:, None], parameters).infer_lifts(state.ended_forms, prior)
+    likelihood = Likelihood(counts, view_variance[:, None], parameters)
+    posterior = likelihood.infer_lifts(
+        initial_lifts + state.ended_forms, loadings[:, 0, 0] ** 2 + parameters.drift_variance
+    )
     lifts = np.exp(posterior.log_lifts)
     lifts /= sum_levels(counts.shares * lifts)
 

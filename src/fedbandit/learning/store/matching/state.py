@@ -41,7 +41,7 @@ class MatchState(NamedTuple):
     @classmethod
     def create(cls, store_count: int, level_count: int, dtype: type[np.floating] = np.float64) -> Self:
         """Return a state without offers."""
-        hypothesis_count = 1 + len(parameters.MATCHING.departure_variances)
+        hypothesis_count = len(parameters.MATCHING.hypotheses)
         return cls(
             np.zeros((CELL_ROW_COUNT, store_count, level_count, 0), dtype),
             np.zeros((hypothesis_count, store_count, level_count + 2, level_count + 2)),
