@@ -3,6 +3,7 @@
 import contextlib
 import json
 from datetime import datetime, timedelta
+from types import SimpleNamespace
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from fedbandit.protocol.store_profile import StoreProfile
 from tests.admin.harness import STORES, open_terminal, run_chain, wait_for_sync
 from tests.admin.test_recovery import restore_after_loss
+from tests.client.test_matched_decisions import sum_counts
 from tests.client.test_totals import run_totals
 from tests.waiting import wait_until
 
@@ -34,6 +36,23 @@ def write_flyer(chain):
 def wait_for_offers(stores, *expected):
     """No store is asked to synchronize, so a change must end its held download."""
     wait_until(lambda: tuple({each.offer_id for each in store.get_ranking()} for store in stores.values()) == expected)
+
+
+def test_initial_lifts_and_match_levels_decide_online_and_while_the_cluster_is_down(tmp_path):
+    def select_offer_ids(client):
+        return [client.select_offer(match_levels={each: 1}, is_private=True).offer_id for each in ("apple", "bread")]
+
+    with run_chain(tmp_path) as chain:
+        assert "lift -2 of level 1" in chain.run_command("offers", "set-level-lifts", 1, -2, exit_code=1)
+        chain.run_command("offers", "set-level-lifts", 1, 50)
+        with chain.open_store("001", is_sealing=False) as store, open_terminal(store) as terminal:
+            wait_for_sync(store, lambda status: status.view_version)
+            assert select_offer_ids(terminal) == ["apple", "bread"]
+            coupon_code = terminal.select_offer(match_levels={"bread": 1}, is_private=True).coupon_code
+    with chain.open_store("001", is_sealing=False) as store:
+        assert select_offer_ids(store) == ["apple", "bread"]
+        assert store.record_outcome(coupon_code, True) == "recorded"
+        assert sum_counts(SimpleNamespace(client=store))[:, :2].round().tolist() == [[0, 5], [0, 1]]
 
 
 @pytest.mark.slow

@@ -1,5 +1,6 @@
 """Match levels, payloads and totals through both terminals, with and without the agent."""
 
+import itertools
 import json
 import shutil
 
@@ -7,11 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.client.agent import api
-from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import SetLevelLifts, UpsertOffers
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from tests.client import test_terminal_faults
-from tests.client.harness import CATALOGUE
+from tests.client.harness import CATALOGUE, OFFER_IDS
 from tests.client.test_match_levels import get_level
 from tests.client.test_terminal_faults import run_javascript, wait_for_delivery
 from tests.client.test_totals import get_day, read_counts
@@ -61,6 +62,28 @@ def test_offline_decision_keeps_its_level_and_its_day(store, agent, open_termina
     assert offline.decision_id.startswith("t")
     assert [get_level(store, each.decision_id) for each in (online, offline)] == [2, 3]
     assert read_counts(store) == {(day, "bread"): (2, 1)}
+
+
+@needs_node
+def test_offline_terminals_choose_by_level(store, agent, open_terminal, tmp_path):
+    store.coordinator.apply_change(SetLevelLifts((1.0, 30.0, 900.0)))
+    store.skip_time(100)
+    cases = [({first: 2, second: 1}, [first, second]) for first, second in itertools.permutations(OFFER_IDS, 2)]
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+    agent.is_down = True
+    with open_terminal() as terminal:
+        for levels, expected in cases:
+            assert [each.offer_id for each in terminal.select_offers(2, match_levels=levels)] == expected
+            assert terminal.select_offer(set(OFFER_IDS) - {expected[0]}, match_levels=levels).offer_id == expected[1]
+        agent.is_down = False
+    script = f"""
+terminal.isConnected = false;
+for (const [levels, [expected]] of {json.dumps(cases)}) {{
+  assert.equal((await terminal.selectOffer("card", levels)).offer_id, expected);
+}}
+"""
+    run_javascript(agent, tmp_path, script)
 
 
 def test_agent_counts_a_checkout_with_any_number_of_levels(store, open_terminal):

@@ -111,7 +111,7 @@ def test_files_are_summed_and_each_day_of_a_store_counts_once(tmp_path):
     later.write_text(HEADER + "001,2027-03-02,'=tea,6,2\n")
     paths, options = (
         [first, second, shutil.copy(first, tmp_path / "copy.csv")],
-        ["--date-order=dmy", "--decimal-mark=,"],
+        ["--date-order=dmy"],
     )
     assert run_totals(*paths, *options)[1:] == [["2027-03-01", "'=tea", "1210", "4"], ["2027-03-02", "'=tea", "5", "2"]]
     assert run_totals(*paths, *options, "--by=offer_id") == [
@@ -120,6 +120,8 @@ def test_files_are_summed_and_each_day_of_a_store_counts_once(tmp_path):
     ]
     assert "different totals of store_id '001' for 2027-03-02" in run_totals(first, later, exit_code=1)
     assert run_totals(first, later, "--last-day=2027-03-01", "--by=store_id")[1:] == [["001", "10", "1"]]
+    (sums := tmp_path / "sums.csv").write_text("\n".join(map(",".join, run_totals(first))))
+    assert "sums.csv has sums that may include" in run_totals(first, sums, exit_code=1)
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ _AMOUNT_PATTERNS = {
 _FULL_WIDTH_MARKS = str.maketrans("\uff0e\uff0c", ".,")
 _SUBUNIT_SYMBOLS = ("\u00a2", "\uffe0", "\u20a5", "\u20b0")
 _DURATION_PATTERN = re.compile(r"(\d{1,12})(?:[.,]0{1,2})? ?([a-z]*)")
-_GROUPED_SECONDS_PATTERN = re.compile(r"[1-9]\d{0,2}([,. '\u2019])\d{3}(?:\1\d{3}){0,2}")
+_GROUPED_PATTERN = re.compile(r"[1-9]\d{0,2}([,. '\u2019])\d{3}(?:\1\d{3}){0,2}")
 _UNIT_SECONDS = {
     name: seconds
     for names, seconds in [
@@ -66,11 +66,14 @@ def parse_rate(text: str) -> float:
     return rate
 
 
+def remove_grouping(text: str) -> str:
+    """In a whole number, a separator before three digits groups thousands, unless they are zeros as in 30.000."""
+    grouped = _GROUPED_PATTERN.fullmatch(text)
+    return text.replace(grouped[1], "") if grouped and not re.fullmatch(r"\d+[.,]000", text) else text
+
+
 def parse_duration_s(text: str) -> float:
-    """Seconds are whole, so a separator before three digits groups thousands, unless they are zeros as in 30.000."""
-    if (grouped := _GROUPED_SECONDS_PATTERN.fullmatch(text)) and not re.fullmatch(r"\d+[.,]000", text):
-        text = text.replace(grouped[1], "")
-    match = _DURATION_PATTERN.fullmatch(text.casefold())
+    match = _DURATION_PATTERN.fullmatch(remove_grouping(text).casefold())
     if not match or match[2] not in _UNIT_SECONDS:
         raise ValueError("is not a duration; write whole seconds (30), or a whole number with a unit (15min, 2h, 7d)")
     return float(int(match[1]) * _UNIT_SECONDS[match[2]])

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from fedbandit.client.coupons.daily_totals import read_daily_totals
 from fedbandit.protocol.errors import InputError
-from fedbandit.spreadsheets.number_cells import AmountParser
+from fedbandit.spreadsheets.number_cells import AmountParser, remove_grouping
 from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.table import Column, Row, read_table
 from fedbandit.spreadsheets.text_cells import escape_formula, is_total_label, parse_identifier, unescape_formula
@@ -61,7 +61,7 @@ def read_file_rows(path: Path, options: CsvOptions) -> list[TotalsRow]:
     line_numbers: dict[object, int] = {}
 
     def parse_count(text: str) -> int:
-        if not (count := amounts.parse_amount(text)).is_integer() or abs(count) > MAX_COUNT:
+        if not (count := amounts.parse_amount(remove_grouping(text))).is_integer() or abs(count) > MAX_COUNT:
             raise ValueError(f"is not a whole number of at most {MAX_COUNT:g}")
         if "e" in text.lower():
             raise ValueError("was rounded by the spreadsheet program; format the column as a number")
@@ -100,6 +100,8 @@ class TotalsSum:
         self._sums: defaultdict[tuple[str, ...], list[int]] = defaultdict(lambda: [0, 0])
         self._sources: dict[tuple[str, date], tuple[bytes, Path]] = {}
         """By store and day, the digest of its rows and their file."""
+        self._paths_by_kind: dict[bool, Path] = {}
+        """By whether it has sums, and not stores' days, the first such file."""
 
     @property
     def store_count(self) -> int:
@@ -126,6 +128,13 @@ class TotalsSum:
                 raise InputError(f"{path} lacks the column {missing[0]}, by which the totals are summed or selected")
             if row.date is not None and not (self._first_day or date.min) <= row.date <= (self._last_day or date.max):
                 continue
+            is_sum = row.store_id is None or row.date is None
+            self._paths_by_kind.setdefault(is_sum, path)
+            if len(self._paths_by_kind) > 1:
+                raise InputError(
+                    f"{self._paths_by_kind[True]} has sums that may include {self._paths_by_kind[False]}; "
+                    "give either stores' files or sums of them"
+                )
             if row.store_id is None or row.date is None:
                 yield row
             else:
