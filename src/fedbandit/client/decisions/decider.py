@@ -10,6 +10,7 @@ import random
 import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
+from datetime import UTC
 
 from fedbandit.client.arguments import Checkout, ClosedError, get_match_level
 from fedbandit.client.budget.accountant import Accountant
@@ -36,6 +37,7 @@ from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, Store
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.limits import NO_MATCH_LEVEL
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, load_time_zone
 from fedbandit.protocol.view import ViewVersion
 
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
@@ -73,7 +75,7 @@ class Decider:
         self._accountant = accountant
         self._decision_log = decision_log
         self._journal, self._events = journal, journal.events
-        self._initial_catalogue = catalogue
+        self._initial_catalogue = catalogue.limit_to_profile(store_id, EMPTY_PROFILE)
         self._blocklist = blocklist
         self.recall_version: ViewVersion | None = None
         self._latest_catalogue: LatestCatalogue | None = None
@@ -100,6 +102,7 @@ class Decider:
         self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unsealed=is_original)
         self._open.campaign_offset_s = timeline.campaign_offset_s
+        self._set_time_zone()
         self._replay_events()
         self._advance_learner(timeline.get_campaign_s())
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
@@ -238,6 +241,8 @@ class Decider:
         errors = [f"the blocklist's line {line!r:.100} matches no offer_id" for line in lines[:1]]
         if stale_ids:
             errors.append(f"no view is within the max_view_age_s of {len(stale_ids)} offers, such as {stale_ids[0]!r}")
+        if (name := self._get_profile().time_zone) and load_time_zone(name) is None:
+            errors.append(f"this machine lacks the time zone {name!r}, so local dates are narrowed; upgrade tzdata")
         return errors
 
     @contextmanager
@@ -262,6 +267,7 @@ class Decider:
     def set_view(self, view: DecodedView) -> None:
         with self._lock:
             self.view, self._timeline.missing_s = view, 0.0
+            self._set_time_zone()
             self._apply_offers()
 
     def recall_offers(self, latest: LatestCatalogue) -> None:
@@ -530,6 +536,12 @@ class Decider:
         timeline = self._timeline
         downtime_end_s = timeline.get_elapsed_s() if timeline.missing_s > 0 else None
         self._learner.set_clock_offset(timeline.campaign_offset_s, downtime_end_s)
+
+    def _get_profile(self) -> StoreProfile:
+        return EMPTY_PROFILE if self.view is None else self.view.profile
+
+    def _set_time_zone(self) -> None:
+        self._open.totals.set_time_zone(load_time_zone(self._get_profile().time_zone) or UTC)
 
     def _get_catalogue(self) -> Catalogue:
         return self._initial_catalogue if self.view is None else self.view.catalogue
