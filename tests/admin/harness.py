@@ -26,7 +26,7 @@ STORES = {"001": "city", "002": "city", "003": "rural"}
 
 
 class Chain:
-    def __init__(self, directory, replica_count, offers=OFFERS, stores=STORES, **cluster_options):
+    def __init__(self, directory, replica_count, offers=OFFERS, stores=STORES, profiles=None, **cluster_options):
         options = DeploymentOptions(
             **cluster_options,
             replica_count=replica_count,
@@ -35,7 +35,7 @@ class Chain:
             privacy=PrivacyConfig(epsilon=1000.0),
             upload_interval_s=0,
         )
-        self.deployment = create_deployment(directory, options, stores)
+        self.deployment = create_deployment(directory, options, stores, profiles=profiles)
         self.directory = directory
         self.cluster = LocalCluster(self.deployment.replica_config_paths)
 

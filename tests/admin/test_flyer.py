@@ -8,11 +8,14 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
+from fedbandit import StoreClient
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.store_profile import StoreProfile
-from tests.admin.harness import STORES, open_terminal, run_chain, wait_for_sync
+from tests.admin.harness import OFFERS, STORES, Chain, open_terminal, run_chain, wait_for_sync
 from tests.admin.test_recovery import restore_after_loss
 from tests.client.test_matched_decisions import sum_counts
 from tests.client.test_totals import run_totals
+from tests.gateway.harness import redirect_deployment, run_gateways
 from tests.waiting import wait_until
 
 PAYLOAD = '=  "Caf\u00e9", 20% off\n\n8110\x1d0123'
@@ -53,6 +56,21 @@ def test_initial_lifts_and_match_levels_decide_online_and_while_the_cluster_is_d
         assert select_offer_ids(store) == ["apple", "bread"]
         assert store.record_outcome(coupon_code, True) == "recorded"
         assert sum_counts(SimpleNamespace(client=store))[:, :2].round().tolist() == [[0, 5], [0, 1]]
+
+
+@pytest.mark.slow
+def test_new_tags_reach_stores_behind_a_gateway_also_right_after_a_recall(tmp_path):
+    offers = (*OFFERS, Offer("cheese", tags=("deli",)))
+    chain = Chain(tmp_path, 1, offers, profiles={"001": StoreProfile(tags=("deli",))})
+    with chain.cluster, run_gateways(chain.deployment) as gateways, contextlib.ExitStack() as stack:
+        configs = redirect_deployment(chain.deployment, gateways.configs[0].url).store_configs
+        stores = {key: stack.enter_context(StoreClient(configs[key], tmp_path / key)) for key in ("001", "002")}
+        wait_for_offers(stores, {"apple", "bread", "cheese"}, {"apple", "bread"})
+        moved = chain.write_file("moved.csv", "store_id,segment,tags\n001,city,\n002,city,deli\n")
+        chain.run_command("offers", "pause", "bread")
+        chain.run_command("stores", "import", moved)
+        wait_for_offers(stores, {"apple"}, {"apple", "cheese"})
+        wait_until(lambda: all(chain.admin.get_store(each).has_current_catalogue for each in stores))
 
 
 @pytest.mark.slow

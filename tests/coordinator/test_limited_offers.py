@@ -1,10 +1,14 @@
 """Offers that are limited to tags or store IDs, or have local dates, in the coordinator's state and results."""
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedbandit.admin.change_parts import split_change
+from fedbandit.coordinator.admin.handlers import decode_change_request
+from fedbandit.coordinator.admin.schema import ChangeRequest
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.results.periods import decode_runs
@@ -130,3 +134,12 @@ def test_enrolment_without_profiles_has_the_bytes_and_so_the_digest_of_earlier_r
     change = changes.UpsertStores((changes.Enrolment("a", "city", None, None),))
     expected = {"type": "upsert_stores", "stores": [["a", "city", None, None, None]]}
     assert encode_message(replace(change, profiles={})) == encode_message(expected)
+
+
+def test_import_of_many_tags_is_split_into_requests_that_the_api_takes():
+    change = build_profiles(list(map(str, range(6_000))), tags=tuple(map(str, range(100))))
+    parts = [
+        decode_change_request(msgspec.json.encode(ChangeRequest("id", each))).change for each in split_change(change)
+    ]
+    assert [key for part in parts for key in part.profiles] == [each.store_id for part in parts for each in part.stores]
+    assert tuple(each for part in parts for each in part.stores) == change.stores

@@ -10,12 +10,17 @@ from fedbandit.protocol import limits
 
 T = TypeVar("T")
 
+MAX_TAGS_PER_CHANGE = 250_000
+"""The admin API limits the commas of a request."""
+
 
 def split_change(change: changes.Change) -> Sequence[changes.Change]:
     """Return `change` alone if it is within the limit, or if no parts have its effect."""
     match change:
         case changes.UpsertStores():
-            return [_select_stores(change, part) for part in split_items(change.stores)]
+            tag_count = max((len(profile.tags) for profile in change.profiles.values()), default=0)
+            parts = split_items(change.stores, MAX_TAGS_PER_CHANGE // max(tag_count, 1))
+            return [_select_stores(change, part) for part in parts]
         case changes.SetBudgets() | changes.ConfirmNewStores():
             return [replace(change, store_ids=part) for part in split_items(change.store_ids)]
         case changes.RotateStoreTokens():
@@ -29,6 +34,6 @@ def _select_stores(change: changes.UpsertStores, stores: tuple[changes.Enrolment
     return replace(change, stores=stores, profiles=profiles)
 
 
-def split_items(items: tuple[T, ...]) -> list[tuple[T, ...]]:
-    step = limits.MAX_STORES_PER_CHANGE
+def split_items(items: tuple[T, ...], max_count: int = limits.MAX_STORES_PER_CHANGE) -> list[tuple[T, ...]]:
+    step = min(max_count, limits.MAX_STORES_PER_CHANGE)
     return [items[start : start + step] for start in range(0, max(len(items), 1), step)]

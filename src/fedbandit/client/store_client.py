@@ -264,11 +264,6 @@ class StoreClient:
         self._process.check_owner()
         return self._decider.get_terminal_ranking()
 
-    def get_substitute_offers(self) -> list[RankedOffer]:
-        """Return what a holdout serves while none of its fixed offers is active, in random order."""
-        self._process.check_owner()
-        return self._decider.get_substitute_offers()
-
     def get_allowed_offers(self, offer_ids: list[str]) -> AllowedOffers:
         """For a terminal that ranks `offer_ids`, and whose view is newer than this store's."""
         self._process.check_owner()

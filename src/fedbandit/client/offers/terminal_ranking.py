@@ -15,6 +15,7 @@ class TerminalRanking(NamedTuple):
     level_scores: FloatArray
     """By offer and match level. It has no rows in a holdout, which ignores levels."""
     substitute_offers: list[RankedOffer]
+    """What a holdout serves while none of its fixed offers is active, in random order."""
     payloads: Payloads
     time_s: float
     """Campaign time."""
