@@ -34,9 +34,9 @@ class Worker:
     def forward(self, request, respond):
         (self.queries if type(request) is HoldQuery else self.requests).append((request, respond))
 
-    def hold_downloads(self, store_ids, **fields):
+    def hold_downloads(self, store_ids, profile_tag=None, **fields):
         for store_id in store_ids:
-            known = KnownSections(catalogue_format=CATALOGUE_FORMAT, served_epoch=1)
+            known = KnownSections(catalogue_format=CATALOGUE_FORMAT, served_epoch=1, profile_tag=profile_tag)
             known = replace(
                 known, catalogue_tag=store_api.get_catalogue(self.state, self.state.accounts[store_id], known).tag
             )
@@ -118,3 +118,9 @@ def test_request_with_another_token_or_report_goes_to_the_core(worker, fields):
     worker.hold_downloads(STORE_IDS[:1])
     worker.hold_downloads(STORE_IDS[1:2], **fields)
     assert worker.core_store_ids == STORE_IDS[:2]
+
+
+def test_store_that_has_lost_its_profile_gets_it_from_the_core(worker):
+    worker.hold_downloads(STORE_IDS[:1])
+    worker.hold_downloads(STORE_IDS[1:2], profile_tag=b"outdated")
+    assert decode_message(worker.responses[STORE_IDS[1]].body, ViewReply).view.profile is not None

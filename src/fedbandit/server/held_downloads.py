@@ -44,7 +44,9 @@ RENEWAL_TIMEOUT_S = 30.0
 MAX_RENEWALS_PER_QUERY = 2_000
 """About 3 ms of the core's time."""
 
-_get_reported_fields = operator.attrgetter("token_hash", "client_version", "is_budget_exhausted", "own_budget")
+_get_reported_fields = operator.attrgetter(
+    "token_hash", "client_version", "is_budget_exhausted", "own_budget", "known.profile_tag"
+)
 
 
 class ReplyStream(Protocol):
