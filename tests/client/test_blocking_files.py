@@ -145,6 +145,17 @@ def test_close_raises_on_a_hung_disk(open_client, gate, monkeypatch):
         client.close()
 
 
+def test_close_wakes_rarely_while_it_waits(open_client, gate, monkeypatch):
+    """12,000 stores that polled every 2 ms left their background threads no core, and none of them closed."""
+    client, sleep = open_client(create_gated_class(gate)), Mock(wraps=time.sleep)
+    monkeypatch.setattr(store_client, "CLOSE_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(store_client, "time", Mock(monotonic=time.monotonic, sleep=sleep))
+    gate.opened.clear()
+    with pytest.raises(StorageError):
+        client.close()
+    assert 0 < sleep.call_count < 20
+
+
 @pytest.mark.parametrize("method_name", ["commit_records", "close"])
 def test_close_waits_for_a_slow_disk_and_unlocks_the_directory(open_client, monkeypatch, method_name):
     def call_slowly(*arguments, **options):

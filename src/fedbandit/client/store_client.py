@@ -49,7 +49,8 @@ from fedbandit.protocol.view import ViewVersion
 logger = logging.getLogger(__name__)
 
 CLOSE_TIMEOUT_S = 60.0
-_CLOSE_POLL_INTERVAL_S = 0.002
+_MIN_CLOSE_POLL_INTERVAL_S, _MAX_CLOSE_POLL_INTERVAL_S = 0.002, 1.0
+"""It grows, because on a busy machine the polls would take the core from the thread that saves."""
 _REAL_TIME_CLOCK = Clock()
 
 
@@ -302,9 +303,9 @@ class StoreClient:
             if not self._dependencies.is_threaded:
                 self._save_and_unlock()
             # The background thread saves, where no signal interrupts it. A lock could deadlock in a nested call.
-            end_s = time.monotonic() + CLOSE_TIMEOUT_S
-            while not self._is_finished and time.monotonic() < end_s:
-                time.sleep(_CLOSE_POLL_INTERVAL_S)
+            start_s = time.monotonic()
+            while not self._is_finished and (waited_s := time.monotonic() - start_s) < CLOSE_TIMEOUT_S:
+                time.sleep(min(max(waited_s / 2, _MIN_CLOSE_POLL_INTERVAL_S), _MAX_CLOSE_POLL_INTERVAL_S))
         self._has_close_returned = True
         self._process.cancel_exit_hook()
         if not self._is_finished:

@@ -33,6 +33,7 @@ from fedbandit.simulation.demo.campaign import (
 )
 from fedbandit.simulation.demo.charts import format_duration
 from fedbandit.simulation.demo.controller import FleetController
+from fedbandit.simulation.demo.process_tree import ProcessTree
 from fedbandit.simulation.demo.timeline import Sample, build_sample
 from fedbandit.simulation.fleet.channel import TOKEN_VARIABLE
 from fedbandit.simulation.fleet.messages import Start
@@ -91,6 +92,7 @@ class CampaignRun:
         self._start_s = 0.0
         self._progress_line_count = 0
         self._killed_index: int | None = None
+        self._process_tree = ProcessTree()
 
     def collect_evidence(self, directory: Path) -> Evidence:
         """Run the campaign with the replicas' files in `directory`. No process is left on return or on any error."""
@@ -121,6 +123,7 @@ class CampaignRun:
                 admin.submit_change(change)
             self._gateways = stack.enter_context(LocalGateways(list(gateway_changes)))
             self._fork_stores(deployment)
+            self._process_tree.list_pids([])  # The first call takes seconds on a busy machine.
             self._start_campaign(admin)
             self._monitor_campaign(admin)
             histories = self._fleet.get_histories()
@@ -262,10 +265,11 @@ class CampaignRun:
         """Return the bytes of the replicas' and gateways' process trees and of this process."""
         total_bytes: int = psutil.Process().memory_full_info().pss
         pids = [*map(self._cluster.get_pid, set(range(self._setup.replica_count)) - {self._killed_index})]
-        for pid in (*pids, *map(self._gateways.get_pid, range(self._setup.gateway_count))):
+        for pid in self._process_tree.list_pids(
+            [*pids, *map(self._gateways.get_pid, range(self._setup.gateway_count))]
+        ):
             with contextlib.suppress(psutil.Error):
-                replica = psutil.Process(pid)
-                total_bytes += sum(item.memory_full_info().pss for item in (replica, *replica.children(recursive=True)))
+                total_bytes += psutil.Process(pid).memory_full_info().pss
         return total_bytes
 
     def _describe_progress(self) -> str:
