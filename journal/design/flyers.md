@@ -47,6 +47,18 @@ The level is part of an offline decision's ID, like its offer. As a field of the
 outcome first, and exactly the redeemed coupons would get the wrong level. A ranking has the ranks of all pairs of offer and level, which are shorter than scores.
 Payloads are sent only when their hash changes: a checkout waits for the ranking after each new model, and 600 payloads are about 120 kB.
 
+A decision with 40 matches may take twice as long as one without. Selection first scanned the offers by an upper bound on their scores, and read about 50
+of 60, because an upper-confidence learner keeps the indexes close. It now scans exactly sorted pairs of offer and level up to the first that the customer has.
+Ratios of a decision plus its outcome, in alternating blocks of 1,000 on a busy machine, with lifts of 1, 2, 4 and 8 and a mean rate of 2%:
+
+| Selection | 60 offers | 600 offers |
+|---|---|---|
+| Offers by their bound | 2.08 | 2.41 |
+| Sorted pairs | 2.01 | 1.20 |
+| Also no check for new levels once a pair beats their bound | 1.81, 1.86 | 1.12 |
+
+Checking the 40 entries takes 1.7 µs of that. At a redemption rate of 25%, the first two rows have 2.5 at 60 offers, because each redemption moves the offer's pairs.
+
 ## Wrong guesses
 
 - New fields with defaults seemed to leave old encodings unchanged. msgspec gives a struct of 16 or more fields a three-byte header even when it omits

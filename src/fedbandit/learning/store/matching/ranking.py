@@ -1,9 +1,11 @@
 """The decision path for checkouts with match levels. A score is an offer's value, index and factor for the level.
 
-Invariant: an offer's `_scores` are those of its counters at most one batch ago, and of all of its redemptions.
+Invariant: an offer's scores in `_pairs` are those of its counters at most one batch ago, and of all of its redemptions.
 """
 
+from bisect import bisect_left, insort
 from collections.abc import Collection, Mapping
+from itertools import islice
 
 import numpy as np
 
@@ -13,9 +15,9 @@ from fedbandit.learning.store.ranking import Ranking
 from fedbandit.learning.store.state import INDEX_ROW_COUNT, NEW_COUNT, NEW_REDEEMED, PENDING, RISE_RATE, TRIALS
 
 BATCH_GROWTH = 0.02
-_BOUND_SLACK = 1.1  # Lets most redemptions leave the order of the candidates as it is.
-_Candidate = tuple[float, str, list[float], int]
-"""An upper bound on an offer's scores, its ID, its score for each level, and its column."""
+_Pair = tuple[float, int, str, int]
+"""An offer at one level: its negated score and column, its ID and the level."""
+_NO_PAIR = 0.0, 1, "", 0
 
 
 def compute_batch_exposure(
@@ -36,25 +38,24 @@ class MatchedRanking(Ranking):
         self._factors = factors
         self._batch_ends = [0.0] * len(offer_ids)
         """The `NEW_COUNT` up to which an offer's index is taken as unchanged."""
-        self._candidates: dict[str, _Candidate] = {}
-        self._order: list[_Candidate] = []
-        """By descending bound. The first checkout with levels fills it, so other stores do not pay for it."""
+        self._levels: set[int] = set()
+        """Those that checkouts have had, and 0. The first checkout with levels fills it, so other stores do not pay."""
+        self._pairs: dict[str, dict[int, _Pair]] = {}
+        """By active offer and level."""
+        self._orders: tuple[list[_Pair], list[_Pair]] = [], []
+        """The pairs of level 0 and those of the other levels, each best first."""
+        self._other_bound = 0.0
+        """At least every score at level 0 and at the levels outside `_levels`."""
 
     def select_matched_offer(self, match_levels: Mapping[str, int], offer_ids: Collection[str] | None) -> str | None:
         """Return the active offer with the highest score among `offer_ids`. An absent offer has level 0."""
-        order, get_level = self._order or self._list_candidates(), match_levels.get
-        if offer_ids is not None and 4 * len(offer_ids) < len(order):
-            order = sorted(filter(None, map(self._candidates.get, offer_ids)), reverse=True)
         while True:
-            best_id, best_score, best_column = None, 0.0, 0
-            for bound, offer_id, scores, column in order:
-                if bound <= best_score:
-                    break
-                if scores[get_level(offer_id, 0)] > best_score and (offer_ids is None or offer_id in offer_ids):
-                    best_id, best_score, best_column = offer_id, scores[get_level(offer_id, 0)], column
-            if best_id is None or self._counters[best_column][NEW_COUNT] <= self._batch_ends[best_column]:
-                return best_id
-            self._update_scores(best_column)  # Decisions without levels have lowered its index.
+            if not (offer_id := self._find_best_pair(match_levels, offer_ids)[2]):
+                return None
+            column = self.columns[offer_id]
+            if self._counters[column][NEW_COUNT] <= self._batch_ends[column]:
+                return offer_id
+            self._update_scores(column)  # Decisions without levels have lowered its index.
 
     def add_exposure(self, column: int, lift: float) -> None:
         """Register a decision with levels."""
@@ -69,12 +70,12 @@ class MatchedRanking(Ranking):
 
     def remove_decision(self, column: int, lift: float = 1.0) -> None:
         super().remove_decision(column, lift)
-        if self._order and self._values[column]:
+        if self._levels and self._values[column]:
             self._update_scores(column)
 
     def add_redemption(self, column: int) -> None:
         super().add_redemption(column)
-        if self._order and self._values[column]:
+        if self._levels and self._values[column]:
             self._update_scores(column)
 
     def score_levels(self, offer_ids: list[str]) -> FloatArray:
@@ -85,13 +86,47 @@ class MatchedRanking(Ranking):
         scores: FloatArray = (self._factors[:, columns] * indexes).T
         return scores
 
-    def _list_candidates(self) -> list[_Candidate]:
+    def _find_best_pair(self, match_levels: Mapping[str, int], offer_ids: Collection[str] | None) -> _Pair:
+        """It takes time in proportion to the matches and the ineligible offers, and usually much less."""
+        get_level, pairs, best = match_levels.get, self._pairs, None
+        has_few_offers = offer_ids is not None and 4 * len(offer_ids) < len(pairs)
+        for pair in islice(self._orders[1], 0 if has_few_offers else 2 * len(match_levels)):
+            if get_level(pair[2]) == pair[3] and (offer_ids is None or pair[2] in offer_ids):
+                if -pair[0] > self._other_bound:
+                    return pair
+                best = pair
+                break
+        if not (self._levels and self._levels.issuperset(match_levels.values())):
+            self._list_pairs({0, *self._levels, *match_levels.values()})
+            return self._find_best_pair(match_levels, offer_ids)
+        if offer_ids is not None and has_few_offers:
+            return min([pairs[each][get_level(each, 0)] for each in offer_ids if each in pairs], default=_NO_PAIR)
+        if best is None:
+            matches = (each for each in match_levels if each in pairs and (offer_ids is None or each in offer_ids))
+            best = min([pairs[each][match_levels[each]] for each in matches], default=_NO_PAIR)
+        for pair in self._orders[0]:
+            if pair[0] > best[0]:
+                break
+            if not get_level(pair[2]) and (offer_ids is None or pair[2] in offer_ids):
+                return min(pair, best)
+        return best
+
+    def _list_pairs(self, levels: set[int]) -> None:
         offer_ids = [offer_id for offer_id, value in zip(self._offer_ids, self._values, strict=True) if value]
-        for offer_id, scores in zip(offer_ids, self.score_levels(offer_ids).tolist(), strict=True):
-            self._candidates[offer_id] = _BOUND_SLACK * max(scores), offer_id, scores, self.columns[offer_id]
-        self._order = sorted(self._candidates.values(), reverse=True)
+        table = self.score_levels(offer_ids)
+        self._levels, self._pairs = (
+            levels,
+            {
+                offer_id: {level: (-scores[level], -self.columns[offer_id], offer_id, level) for level in levels}
+                for offer_id, scores in zip(offer_ids, table.tolist(), strict=True)
+            },
+        )
+        pairs = sorted(pair for each in self._pairs.values() for pair in each.values())
+        self._orders = [each for each in pairs if not each[3]], [each for each in pairs if each[3]]
+        other_levels = [level for level in range(len(self._factors)) if not level or level not in levels]
+        self._other_bound = float(table[:, other_levels].max(initial=0.0))
+        self._other_factors: list[float] = self._factors[other_levels].max(axis=0).tolist()
         self._column_factors: list[list[float]] = self._factors.T.tolist()
-        return self._order
 
     def _update_scores(self, column: int) -> None:
         counters, offer_id = self._counters[column], self._offer_ids[column]
@@ -99,11 +134,13 @@ class MatchedRanking(Ranking):
         self._batch_ends[column] = count + compute_batch_exposure(
             count, counters[NEW_REDEEMED], counters[TRIALS], counters[PENDING], counters[RISE_RATE], BATCH_GROWTH
         )
-        if not self._order:
+        if not self._levels:
             return
         index = self._values[column] * compute_index(*counters, self._parameters)  # type: ignore[call-arg, arg-type]
-        bound, _, scores, _ = self._candidates[offer_id]
-        scores[:] = [index * factor for factor in self._column_factors[column]]
-        if not bound / _BOUND_SLACK**3 < max(scores) <= bound:
-            self._candidates[offer_id] = _BOUND_SLACK * max(scores), offer_id, scores, column
-            self._order[:] = sorted(self._candidates.values(), reverse=True)
+        pairs, factors = self._pairs[offer_id], self._column_factors[column]
+        self._other_bound = max(self._other_bound, index * self._other_factors[column])
+        for level, pair in pairs.items():
+            order = self._orders[level > 0]
+            del order[bisect_left(order, pair)]
+            pairs[level] = pair = -index * factors[level], -column, offer_id, level
+            insort(order, pair)
