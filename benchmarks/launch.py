@@ -26,14 +26,20 @@ TIMES_S = (0, 5, 10, 15, 20, 25, 30, 40, 50, 60, 100, 150, 300, 600, 900)
 CPU_STATES = ("nice", "user", "system", "softirq", "iowait", "steal", "idle")
 
 
+def count_connections() -> int:
+    """Return the TCP connections that this machine has opened."""
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
+    return int(values[names.index("ActiveOpens")])
+
+
 def run_demo(options: list[str], duration_s: float) -> np.ndarray:
-    """Return rows of the time since the campaign's start, and the machine's total time in each of `CPU_STATES`."""
+    """Return rows of the time since the campaign's start, the connections so far, and the time in `CPU_STATES`."""
     rows, start_s, is_finished = [], None, threading.Event()
 
     def sample_cpu_times() -> None:
         while not is_finished.wait(0.5):
             times = psutil.cpu_times()
-            rows.append([time.monotonic(), *(getattr(times, state) for state in CPU_STATES)])
+            rows.append([time.monotonic(), count_connections(), *(getattr(times, state) for state in CPU_STATES)])
 
     threading.Thread(target=sample_cpu_times, daemon=True).start()
     command = [sys.executable, "-m", "fedbandit", "demo", "--real-time", f"--duration={duration_s}", *options]
@@ -45,7 +51,7 @@ def run_demo(options: list[str], duration_s: float) -> np.ndarray:
     is_finished.set()
     if process.returncode:
         raise click.ClickException(f"the demo exited with code {process.returncode}")
-    return np.array(rows) - np.array([start_s, *[0] * len(CPU_STATES)])
+    return np.array(rows) - np.array([start_s, 0, *[0] * len(CPU_STATES)])
 
 
 def build_columns(result: dict[str, Any], cpu_rows: np.ndarray, times_s: list[int]) -> dict[str, np.ndarray]:
@@ -57,7 +63,8 @@ def build_columns(result: dict[str, Any], cpu_rows: np.ndarray, times_s: list[in
     for name, key in (("uploads", "acknowledged_count"), ("lag", "max_lag_s")):
         columns[name] = np.interp(times_s, sample_times_s, [sample[key] for sample in result["samples"]]).astype(int)
     edges_s = [times_s[0] - 5, *times_s]
-    cpu_times = np.diff([np.interp(edges_s, cpu_rows[:, 0], column) for column in cpu_rows.T[1:]])
+    changes = np.diff([np.interp(edges_s, cpu_rows[:, 0], column) for column in cpu_rows.T[1:]])
+    columns["connects"], cpu_times = changes[0].astype(int), changes[1:]
     return columns | dict(zip(CPU_STATES, (100 * cpu_times / cpu_times.sum(axis=0)).astype(int), strict=True))
 
 

@@ -22,6 +22,12 @@ def lower_priority(niceness: int) -> None:
         os.nice(niceness)
 
 
+def disable_wakeup_preemption() -> None:
+    """On Linux, a thread of this process that wakes then lets the running one finish its time slice."""
+    with ignore_refusal("select batch scheduling"):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
 def raise_file_limit() -> int:
     """Raise the limit on open files to the hard limit, and return the limit in force."""
     with ignore_refusal("raise the limit on open files"):

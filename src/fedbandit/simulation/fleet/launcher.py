@@ -22,7 +22,7 @@ import psutil
 from fedbandit.client.http.transport import HttpsTransport
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
-from fedbandit.protocol.host_tuning import lower_priority
+from fedbandit.protocol.host_tuning import disable_wakeup_preemption, lower_priority
 from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError
 from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.fragmentation import fill_allocator_gaps
@@ -105,6 +105,7 @@ class Launcher:
             signal.signal(signal.SIGINT, signal.SIG_IGN)
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             lower_priority(STORE_NICENESS)
+            disable_wakeup_preemption()  # Another store would evict its caches in the middle of a step.
             os.close(self._channel.connection.detach())
             os.close(self._start_writer)
             os.read(self._start_reader, 1)
