@@ -8,7 +8,7 @@ Each panel store makes one run and waits about a day. It knows that redemptions 
 import numpy as np
 
 from fedbandit.learning import estimator
-from fedbandit.learning.demand.panel import plan_request
+from fedbandit.learning.demand.request import plan_request
 from fedbandit.learning.view.demand import Demand
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.learners.federated import FederatedLearner

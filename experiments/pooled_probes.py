@@ -15,7 +15,7 @@ import numpy as np
 
 from fedbandit.learning import estimator
 from fedbandit.learning.demand.cohorts import pool_cohort_rows
-from fedbandit.learning.demand.panel import plan_request
+from fedbandit.learning.demand.request import plan_request
 from fedbandit.privacy.budget import COHORT_NOISE_DRAW_COUNT, STORE_NOISE_SHARE, compute_noise_variance
 from fedbandit.protocol.clock import HOUR_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel

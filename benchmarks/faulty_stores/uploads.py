@@ -95,7 +95,7 @@ class FaultyStores:
 
     def record_demands(self, demands: tuple[Demand, ...], offer_numbers: IntArray, now_s: float) -> None:
         for index, demand in enumerate(demands):
-            for slot_id in np.unique(lottery.get_slot_ids(self._keys, now_s, demand.slot_exponent, index)).tolist():
+            for slot_id in np.unique(demand.get_slot_ids(self._keys, now_s, index)).tolist():
                 if slot_id not in self._slots and demand.weight.any():
                     self._slots[slot_id] = _Slot(demand, offer_numbers, now_s)
                     draws = lottery.draw_panel_numbers(self._keys, np.array([slot_id]))

@@ -30,7 +30,8 @@ def check_decoding(data):
     with suppress(ProtocolError):
         decoded = decode_model(data)
         for part in (decoded.prior, *decoded.demands):
-            assert all(np.isfinite(getattr(part, field.name)).all() for field in fields(part))
+            values = (getattr(part, field.name) for field in fields(part))
+            assert all(value is None or np.isfinite(value).all() for value in values)
         assert (np.diff(decoded.offer_numbers) > 0).all()
 
 

@@ -17,6 +17,12 @@ from tests.learning.samples import BUDGET, START_S, create_catalogue
 
 ONES = np.ones(3)
 DEMAND = Demand(1.0, 1.0, 20, 3, 600.0, ONES, np.array([10.0, 20.0, 30.0]), 100 * ONES)
+RELEASED_STATE = (
+    "9d0293a130a132a131c2cb40a706666666666a930a1e143cce3b9aca00cb41db096301400000cb41db09632a2ad79ccb405c"
+    "df05ac3a3fb1ced85000009292ced850000093000201920090cb404b473a68234eaf"
+)
+"""What release 0.3.0 saved 80 s into a plan of `DEMAND`."""
+RELEASED_LAST_S, RELEASED_SEAL_S, RELEASED_SLOT_ID = START_S + 65, START_S + 181, 3629121536
 
 
 class PlannedStore:
@@ -211,3 +217,69 @@ def test_first_plan_starts_with_the_last_checkout_that_the_policy_must_observe()
     store.status = replace(store.status, checkout_count=2, unspent_count=2)
     store.run_for(math.ceil(sharing.MIN_OBSERVED_CHECKOUT_COUNT / 2) + 1)
     assert len(store.shared) == 1
+
+
+def test_round_has_one_slot_that_no_store_joins_before_its_start_or_twice():
+    demand = replace(DEMAND, slot_exponent=9, round_start_s=START_S + 100)
+    stores = [PlannedStore(demand, str(index)) for index in range(5)]
+    for store in stores:
+        store.run_for(99)
+        assert not store.shared
+        assert store.run_for(500).slot_id == lottery.get_round_slot_id(START_S + 100, 9)
+        store.shared = []
+        store.run_for(2_000)
+        assert not store.shared
+    start_s, end_s = lottery.get_slot_spans_s(np.array([lottery.get_round_slot_id(START_S + 100, 9)]))
+    assert start_s <= START_S + 100 < end_s - 2**9
+
+
+def test_store_that_is_on_no_panel_joins_when_its_next_slot_draws_it():
+    store = PlannedStore(replace(DEMAND, panel_probability=0.1, final_probability=0.0, slot_exponent=6))
+    keys, times_s = np.array([lottery.compute_store_key("0")], np.uint64), START_S + np.arange(5.0, 10_000)
+    draws = [lottery.draw_panel_numbers(keys, lottery.get_slot_ids(keys, time_s, 6))[0] for time_s in times_s]
+    drawn_s = times_s[np.argmax(np.less(draws, 0.1))]
+    assert drawn_s > START_S + 64
+    store.run_for(int(drawn_s - START_S) - 1)
+    assert not store.shared
+    store.run_for(7)
+    assert store.shared
+
+
+@pytest.mark.parametrize(("probability", "expected_count"), [(1.0, 50), (0.0, 10)])
+@pytest.mark.parametrize("update_s", [10, 40], ids=["while serving", "while waiting"])
+def test_run_that_a_newer_view_finds_too_short_continues_if_it_still_draws_the_store(
+    probability, expected_count, update_s
+):
+    demand = replace(DEMAND, slot_run_count=1, run_length=10 * ONES)
+    store = PlannedStore(demand)
+    store.run_for(update_s)
+    demand = replace(demand, panel_probability=probability, run_length=50 * ONES)
+    store.planner.set_model(replace(store.model, demands=(demand,)), store.catalogue)
+    assert isinstance(store.run_for(1_000), Seal)
+    assert len(store.shared) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("unspent_count", "keyless_budget", "shares"), [(8, 0, True), (3, 0, False), (3, BUDGET, True)]
+)
+def test_store_with_fewer_customers_than_the_chain_assumes_keeps_them(unspent_count, keyless_budget, shares):
+    store = PlannedStore(replace(DEMAND, min_unspent_share=0.6))
+    fields = {"checkout_count": 10, "unspent_count": unspent_count, "keyless_budget_left": keyless_budget}
+    store.status = replace(store.status, **fields)
+    store.run_for(30)
+    assert bool(store.shared) == shares
+
+
+def test_waiting_plan_that_release_0_3_saved_is_sealed_at_the_same_time():
+    store = PlannedStore()
+    store.model = None  # A model would replace the saved wait.
+    store.restart_planner(bytes.fromhex(RELEASED_STATE))
+    store.shared, store.last_decision_s, store.now_s = (
+        list(10 * "0" + 20 * "1" + 30 * "2"),
+        RELEASED_LAST_S,
+        START_S + 80,
+    )
+    seal = store.run_for(1_000)
+    assert (sorted(seal.offer_ids), seal.slot_id) == (["0", "1", "2"], RELEASED_SLOT_ID)
+    assert store.now_s == pytest.approx(RELEASED_SEAL_S, abs=5)
+    assert msgspec.msgpack.decode(store.planner.dump())[0] == 3

@@ -75,6 +75,8 @@ ROUND_VALUE = 0.3  # Scales the regret of waiting for one more round of evidence
 CHECK_INFORMATION = 35.0  # What it takes to confirm or rule out a jump or a niche.
 MIN_COST_SHARE = 0.15  # A shared decision's least regret, over the best revenue.
 INFORMATION_GROWTH = 1.8  # The most information that a quick round asks for, over what is known.
+SAVED_REGRET_SHARE = 0.4  # Of the regret that the chain's means save its stores, what shared decisions may cost.
+FREE_REGRET_SHARE = 0.03  # Of the stores' regret alone, what they may cost in any case.
 SMALL_CHAIN_SIZE = 190.0  # A chain of this many stores asks for half of the evidence that its model calls for.
 LARGE_CHAIN_SIZE = 3000.0  # A chain of this many stores takes over half of the search for niches from them.
 
@@ -89,8 +91,6 @@ LAUNCH_SHARE = 0.32  # A plan's duration over the campaign's age, and the stores
 LAUNCH_PANEL_SIZE = 6000.0  # The stores on the first panel.
 MIN_PANEL_SIZE = 24.0  # Slots get longer until this many stores answer in each.
 MAX_PANEL_PROBABILITY = 0.7  # The largest share of the stores on one panel.
-ONSET_SHARE = 0.3  # The share of a round that is asked for twice, because a whole panel starts at once.
-RUN_COUNT_SLACK = 1.5  # A slot's runs, over those at which the most needed offer is in every plan.
 SURVEY_RUN_COUNT = 24  # The offers that one store measures in a survey.
 RUN_LENGTH_RATIO = 1.4  # A survey's runs are this much longer than is best for a mean, and probes this much shorter.
 WAIT_SPREAD = 2.0  # Waits vary between stores by up to this factor.

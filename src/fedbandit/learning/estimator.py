@@ -7,7 +7,7 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
-from fedbandit.learning.demand.panel import Request, plan_request
+from fedbandit.learning.demand.request import Request, plan_request
 from fedbandit.learning.demand.value import compute_search_share
 from fedbandit.learning.estimation.delays import fit_view_delays
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
@@ -40,8 +40,7 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
     request = plan_request(fit, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
     demands = tuple(demand.select_offers(current) for demand in request.demands)
-    if fit.refit_row_count:
-        fit = replace(fit, slot_exponents=tuple(demand.slot_exponent for demand in request.demands))
+    fit = replace(fit, demand_history=request.history)
     priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
     numbers, interval_s = offers.numbers[current], request.download_interval_s
     models = [SegmentModel(numbers, prior.select_offers(current), demands, interval_s) for prior in priors]

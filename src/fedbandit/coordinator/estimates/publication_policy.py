@@ -59,6 +59,9 @@ def measure_change(old: SegmentModel, new: SegmentModel) -> float:
     mean_change = np.abs(new.prior.log_path[-1] - old.prior.log_path[-1]) / sd
     old_rates, new_rates = (sum(map(_get_run_rates, each.demands), np.zeros((2, 1))) for each in (old, new))
     demand_change = np.abs(new_rates - old_rates).sum(axis=1) / (np.minimum(old_rates, new_rates).sum(axis=1) + 1e-12)
+    pairs = zip(old.demands, new.demands, strict=False)
+    has_new_round = any(second.round_start_s not in (None, first.round_start_s) for first, second in pairs)
+    demand_change = np.maximum(demand_change, has_new_round)  # All of a new round's runs are new.
     return max(float(mean_change.max()) / MEAN_TOLERANCE, float(demand_change.max()) / DEMAND_TOLERANCE)
 
 

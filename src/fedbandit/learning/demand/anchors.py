@@ -4,6 +4,7 @@ The window panel waits for each offer's whole outcome window. The ladder ignores
 wait grows fourfold whenever the campaign's age does, from seconds to 12 days.
 """
 
+import bisect
 import math
 
 import numpy as np
@@ -18,7 +19,7 @@ from fedbandit.learning.view.demand import MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, MA
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 
-_LADDER_EXPONENTS = (6, 20)
+_LADDER_EXPONENTS = (6, 8, 10, 12, 14, 16, 18, 20)
 _WINDOW_SLOT_EXPONENTS = (16, 20)
 _MAX_RUN_COUNT = 4
 _MIN_FINAL_COUNT = 5
@@ -69,6 +70,8 @@ def plan_anchors(
         # A store without keys has one increment, so the anchors get few of those.
         final_share = max(constants.FINAL_LAUNCH_SHARE / 4, _MIN_FINAL_COUNT / supply.store_count)
         final_probability = min(probability, final_share, 2**slot_exponent / supply.budget_s + final_share / 4)
+        if final_share > constants.FINAL_LAUNCH_SHARE / 4 and supply.is_keyless:  # The census comes first.
+            final_probability *= supply.can_spend_keyless(4 * _MIN_FINAL_COUNT)
         weights = run_counts / (run_counts.max() + 1e-300)
         return Demand(probability, final_probability, slot_exponent, run_count, plan_s, weights, length, wait_s)
 
@@ -80,8 +83,10 @@ def plan_anchors(
     exponent = np.clip(math.log2(window_s.min(where=run_counts > 0, initial=MAX_WAIT_S)) + 1, *_WINDOW_SLOT_EXPONENTS)
     window_panel = create_demand(run_counts, window_s, int(exponent), _MAX_RUN_COUNT)
 
-    exponent = np.clip(2 * math.ceil(math.log(2 * supply.age_s + 1, 4)), *_LADDER_EXPONENTS)
+    # A rung needs several stores, so a chain of a few can afford only every other one.
+    exponents = _LADDER_EXPONENTS if supply.store_count > constants.MIN_PANEL_SIZE else _LADDER_EXPONENTS[1::2]
+    rung = min(bisect.bisect_left(exponents, math.log2(2 * supply.age_s + 1)), len(exponents) - 1)
     # Each wait has its own length of slots, and so one new panel.
-    slot_exponent = MAX_SLOT_EXPONENT - int(_LADDER_EXPONENTS[1] - exponent) // 2
+    exponent, slot_exponent = exponents[rung], MAX_SLOT_EXPONENT - (len(exponents) - 1 - rung)
     ladder = create_demand(shares * (supply.age_s > 0), np.full(len(shares), 2.0**exponent), slot_exponent, 1)
     return window_panel, ladder

@@ -15,14 +15,15 @@ from fedbandit.learning.demand.supply import Supply
 from fedbandit.learning.demand.value import Stakes
 from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
 from fedbandit.learning.estimation.fit import Fit
+from fedbandit.learning.store.sharing import MAX_PLAN_S
 from fedbandit.learning.view.demand import MAX_RUN_LENGTH, MAX_WAIT_S
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 
-MAX_PLAN_S = 2 * DAY_S
 _WAITS_S = np.geomspace(2.0, MAX_WAIT_S, 50)
 _MAX_COMPARED_OFFER_COUNT = 48
 _SHARPNESS = 100.0
+_MAX_WAIT_OVER_AGE = 1.3
 _MAX_ADDED_WAIT_S = DAY_S / 6
 
 
@@ -78,15 +79,14 @@ def create_runs(
     length = np.minimum(length_ratio * yields.compute_efficient_length(shares), max_run_s * supply.decisions_per_s)
     length = np.clip(length, 1, MAX_RUN_LENGTH)
     run_s = supply.compute_mean(length) / supply.decisions_per_s
-    cycle_s = max(run_s, plan_s) + float(
-        np.average(wait_s, weights=supply.is_active * fit.paths.offer_variance + 1e-12)
-    )
+    half_s, weights = max(run_s, plan_s) / 2, supply.is_active * fit.paths.offer_variance + 1e-12
+    cycle_s = half_s + float(np.hypot(half_s, np.average(wait_s, weights=weights)))
     return Runs(length, yields.compute_information(length, shares), wait_s, plan_s, run_s, cycle_s)
 
 
 def _compute_age_s(plan_s: Number, wait_s: FloatArray) -> FloatArray:
     """Return the mean age of a plan's decisions at its seal, as `SharingPolicy` schedules it."""
-    return np.asarray(plan_s / 2 + wait_s**2 / (wait_s + plan_s / 2 + 1e-9))
+    return np.asarray(np.hypot(plan_s / 2, wait_s))
 
 
 def choose_design(
@@ -116,7 +116,9 @@ def choose_design(
             best_plan_s, best_importance = float(np.exp(log_plan_s)), share
     # While hardly any redemption has arrived, each wait that proves too short has cost increments. So it is raised.
     doubt = np.clip(fit.delays.class_errors[0] + np.log(MIN_RESOLVED_SHARE), 0.0, 1.0)
-    return best_plan_s, np.minimum(wait_s + doubt * np.minimum(wait_s, _MAX_ADDED_WAIT_S), MAX_WAIT_S)
+    wait_s += doubt * np.minimum(wait_s, _MAX_ADDED_WAIT_S)
+    # If all stores waited longer, no row could show that a shorter wait is enough.
+    return best_plan_s, np.minimum(wait_s, np.clip(_MAX_WAIT_OVER_AGE * supply.age_s, DAY_S, MAX_WAIT_S))
 
 
 def _compute_payback_s(

@@ -1,9 +1,11 @@
 """What the stores can deliver: their traffic, and the part of their customers' budget that the present offers may use.
 
 A customer takes part in one shared decision per budget period. Each day of each offer gets an equal share of the
-customers, so a campaign's first offers cannot spend what its last ones need.
+customers, so a campaign's first offers cannot spend what its last ones need. The number of customers is an assumption,
+so each store also compares its own share of unspent keys with the one that the allowance implies.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,7 @@ from fedbandit.protocol.clock import DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
 KEYLESS_CHECKOUT_SHARE = 0.3
 CUSTOMER_LIFETIME_S = 700 * DAY_S
+_DEPLETION_POWER = 3
 OPEN_CAMPAIGN_S = 182 * DAY_S
 """The time for which customers are kept if the campaign has no end."""
 
@@ -33,6 +36,9 @@ class Supply(NamedTuple):
         age_s: The time since the campaign's first evidence.
         decision_allowance: The shared decisions that the chain may still ask for until new offers start.
         keyless_spent_share: The share of the stores that have used their keyless budget.
+        is_keyless: Whether nearly all shared decisions so far had no key.
+        keyless_pace: The share of the stores that may have used their keyless budget on small panels by now.
+        min_unspent_share: The share of a store's keyed checkouts that should still be unspent.
         budget_s: The time that the keyless budgets must last.
         customer_budget_s: The time that the customers must last.
         next_start_s: The time until the next offers start.
@@ -46,6 +52,9 @@ class Supply(NamedTuple):
     age_s: float
     decision_allowance: float
     keyless_spent_share: float
+    is_keyless: bool
+    keyless_pace: float
+    min_unspent_share: float
     budget_s: float
     customer_budget_s: float
     next_start_s: float
@@ -56,6 +65,13 @@ class Supply(NamedTuple):
     @property
     def decisions_per_s(self) -> float:
         return self.checkouts_per_s * self.usable_share
+
+    @property
+    def keyless_store_count(self) -> float:
+        return self.store_count * (1 - self.keyless_spent_share)
+
+    def can_spend_keyless(self, store_count: int) -> bool:
+        return self.keyless_spent_share + store_count / 2 / self.store_count <= self.keyless_pace
 
     def compute_mean(self, values: FloatArray) -> float:
         return float(np.average(values, weights=self.is_active + 1e-9))
@@ -84,7 +100,7 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
     allowed_share = constants.SPENDABLE_SHARE * covered_s / (elapsed_s + customer_budget_s + 1)
     keyless_spent_share = min(keyless_count / store_count, 1.0)
     # Frequent visitors are spent first, so the usable checkouts fall faster than the customers.
-    unspent_share = (1 - min(spent_share, constants.SPENDABLE_SHARE)) ** 2
+    unspent_share = (1 - min(spent_share, constants.SPENDABLE_SHARE)) ** _DEPLETION_POWER
     return Supply(
         store_count=store_count,
         checkouts_per_s=checkouts_per_s,
@@ -92,6 +108,9 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
         age_s=age_s,
         decision_allowance=max(allowed_share - spent_share, 0.0) * customer_count * store_count,
         keyless_spent_share=keyless_spent_share,
+        is_keyless=bool(age_s and 1 - prepared.table["keyless_share"].mean() < constants.MIN_UNSPENT_SHARE),
+        keyless_pace=math.sqrt(max(elapsed_s, DAY_S) / (elapsed_s + customer_budget_s + 1)),
+        min_unspent_share=(1 - min(allowed_share, 1.0)) ** (_DEPLETION_POWER + 1),
         budget_s=budget_s if budget_s < np.inf else max(age_s, constants.STORE.max_horizon_s),
         customer_budget_s=customer_budget_s,
         next_start_s=next_start_s,

@@ -12,11 +12,10 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.demand.revenue import RevenueSummary
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.view.prior import MAX_TIME_BIN_COUNT
 from fedbandit.protocol.clock import DAY_S
-
-_LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
 
 
 class Stakes(NamedTuple):
@@ -63,19 +62,6 @@ class Stakes(NamedTuple):
         return np.asarray(np.clip(self.compute_target(cost, latency_s) - information, 0, limit))
 
 
-class RevenueSummary(NamedTuple):
-    """By segment: the checkouts per second, and a typical store's best revenue. By segment and offer: the rest."""
-
-    checkouts_per_s: FloatArray
-    best_revenue: FloatArray
-    revenue: FloatArray
-    margin_density: FloatArray
-
-    @property
-    def loss_rates(self) -> FloatArray:
-        return self.checkouts_per_s * self.best_revenue * self.margin_density
-
-
 def compute_chain_weight(store_count: int) -> float:
     """Return how far a chain acts on its model, from 0 to 1. A few stores cannot check the model, and learn alone."""
     return 1 / (1 + (constants.SMALL_CHAIN_SIZE / store_count) ** 3)
@@ -86,24 +72,9 @@ def compute_search_share(store_count: int) -> float:
     return store_count / (store_count + constants.LARGE_CHAIN_SIZE)
 
 
-def summarize_revenue(
-    fit: Fit, log_rate: FloatArray, is_active: FloatArray, checkouts_per_s: FloatArray
-) -> RevenueSummary:
-    """Find the revenue that exactly one offer is expected to exceed in a store, and each offer's density there."""
-    log_revenue = log_rate + np.log(fit.offers.values)
-    variance = fit.structure.spread + fit.paths.offer_variance + fit.paths.segment_variance
-    scale = _LOGISTIC_SCALE * np.sqrt(variance + constants.CELL_VARIANCE)
-    threshold = np.where(is_active, log_revenue, -50.0).max(axis=1, keepdims=True)
-    best_mean = threshold.copy()
-    for _ in range(8):
-        share = is_active * (0.5 + 0.5 * np.tanh((log_revenue - threshold) / scale / 2))
-        density = share * (1 - share) / scale
-        total = share.sum(axis=1, keepdims=True) + 1e-9
-        step = np.log(total) * total / (density.sum(axis=1, keepdims=True) + 1e-9)
-        threshold = np.maximum(threshold + np.clip(step, -0.3, 0.3), best_mean - 0.3)
-    known_share = float(np.median(fit.structure.spread / variance))
-    best_revenue = np.exp(best_mean + known_share * np.maximum(threshold - best_mean, 0.0) / 2)
-    return RevenueSummary(checkouts_per_s[:, None], best_revenue, np.exp(log_revenue), density)
+def compute_falls(fit: Fit) -> FloatArray:
+    """Return how far each offer's log rate is below its peak."""
+    return np.asarray(fit.paths.offer.max(axis=0) - fit.paths.offer[-1])
 
 
 def compute_stakes(
@@ -111,16 +82,17 @@ def compute_stakes(
 ) -> Stakes:
     """`redemptions_per_s` is that of a typical store."""
     spread = float(np.median(fit.structure.spread)) + constants.STORE_VARIANCE / 2
-    paths, shares = fit.paths, summary.checkouts_per_s / summary.checkouts_per_s.sum()
-    regret = np.maximum(summary.best_revenue - summary.revenue, 0) + constants.MIN_COST_SHARE * summary.best_revenue
+    paths = fit.paths
     # An offer far below the best must jump further to matter, but one that has fallen can return.
-    fall = paths.offer.max(axis=0) - paths.offer[-1]
-    gap = np.maximum(np.log(summary.best_revenue / summary.revenue) - fall, 0.0)
+    gap = np.maximum(np.log(summary.best_revenue / summary.revenue) - compute_falls(fit), 0.0)
     jump_loss_rates = (
-        summary.checkouts_per_s * summary.best_revenue / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2
+        summary.checkouts_per_s
+        * fit.eligibility.shares
+        * summary.best_revenue
+        / (1 + gap**2 / (2 * constants.STORE.jump_variance)) ** 2
     )
     return Stakes(
-        (shares * regret).sum(axis=0),
+        summary.average_segments(summary.regret),
         summary.loss_rates.sum(axis=0),
         jump_loss_rates.sum(axis=0),
         age_s,
@@ -138,16 +110,19 @@ def _add_delays_s(fit: Fit, duration_s: float) -> FloatArray:
 
 
 def compute_mean_deficit(
-    fit: Fit, summary: RevenueSummary, stakes: Stakes, cost: FloatArray, latency_s: float
+    fit: Fit, summary: RevenueSummary, stakes: Stakes, cost: FloatArray, latency_s: float, pending: FloatArray
 ) -> FloatArray:
-    """Return the information that this round asks for about each offer's mean, in the chain and in its segments."""
+    """Return the information that this round asks for about each offer's mean, in the chain and in its segments.
+
+    `pending` is the information in flight.
+    """
     paths = fit.paths
-    deficit = stakes.compute_deficit(cost, paths.offer_variance, latency_s)
+    deficit = stakes.compute_deficit(cost, 1 / (1 / paths.offer_variance + pending), latency_s)
     if len(summary.revenue) == 1:
         return deficit
     lifetime_s = paths.segment_variance * DAY_S / paths.dynamics.segment_drift_per_day
     by_segment = stakes._replace(loss_rate=summary.loss_rates, lifetime_s=lifetime_s)
-    total = by_segment.compute_deficit(cost, paths.segment_variance, latency_s).sum(axis=0)
+    total = by_segment.compute_deficit(cost, paths.segment_variance, latency_s).sum(axis=0) - pending
     return np.asarray(np.maximum(deficit, np.minimum(total, constants.INFORMATION_GROWTH / paths.offer_variance)))
 
 
@@ -187,4 +162,5 @@ def compute_check_rates(
     probability = fit.paths.steps.jump_probability
     suspicion = (probability * (1 - np.minimum(probability.sum(axis=0), 1)))[-MAX_TIME_BIN_COUNT // 2 :].sum(axis=0)
     suspicion_rate = suspicion * np.sqrt(constants.ROUND_VALUE * loss_rate / response_s)
+    suspicion_rate *= np.minimum(loss_rate * remaining_s / constants.CHECK_INFORMATION, 1.0) ** 2
     return monitoring_rate, np.minimum(suspicion_rate, constants.CHECK_INFORMATION / response_s)

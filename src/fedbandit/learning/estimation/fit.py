@@ -11,6 +11,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_by_index
+from fedbandit.learning.demand_history import DemandHistory
 from fedbandit.learning.estimation import cycles as cycle_fit
 from fedbandit.learning.estimation import eligibility
 from fedbandit.learning.estimation.availability import NO_AVAILABILITY, Availability, fit_availability
@@ -55,7 +56,7 @@ class Fit:
     delay_row_counts: tuple[int, int] = (-1, -1)
     """All rows and the anchors' rows in the last fit of `delays`."""
     prepared: PreparedTable | None = None
-    slot_exponents: tuple[int, ...] = (0, 0)
+    demand_history: DemandHistory = field(default_factory=DemandHistory)
     availability: Availability = NO_AVAILABILITY
     """Of the rows of the last fit."""
     row_shares: FloatArray = field(default_factory=lambda: np.zeros(0))
@@ -184,7 +185,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             curves=carry_over(previous.delays.curves.transpose(0, 2, 1), 0.0).transpose(0, 2, 1),
         ),
         refit_row_count=previous.refit_row_count,
-        slot_exponents=previous.slot_exponents,
+        demand_history=previous.demand_history,
     )
 
 

@@ -69,3 +69,12 @@ def _migrate_buckets(table: FloatArray, store: FloatArray) -> tuple[FloatArray, 
     schedule[layout.DECISION_START_S + cohorts, 0] = start_s
     schedule[layout.END_S + cohorts, 0] = np.append(start_s[1:], start_s[-1])
     return evidence, schedule
+
+
+def migrate_plan_times(start_s: float, wait_s: float, plan_s: float) -> tuple[float, float, float]:
+    """Return the wait, the mean time and the latest time of a plan in the planner's format 2, of release 0.3.
+
+    Its `wait_s` follows the last decision, and `plan_s` is its expected duration. It is sealed at the same time if that
+    was right.
+    """
+    return float(np.sqrt(wait_s * (wait_s + plan_s))), start_s + plan_s / 2, start_s

@@ -16,6 +16,7 @@ from msgspec import Meta
 from fedbandit.learning import constants
 from fedbandit.learning.store import sharing
 from fedbandit.learning.store.downloads import DownloadIntervals
+from fedbandit.learning.store.migrations import migrate_plan_times
 from fedbandit.learning.store.sharing import SharingPolicy, split_cost
 from fedbandit.learning.view.demand import MAX_DEMAND_COUNT, MAX_RUN_COUNT, MAX_RUN_LENGTH, compute_store_key
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, SegmentModel
@@ -25,7 +26,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.limits import Count
 
 EVALUATION_INTERVAL_S = 4.0
-"""A store with checkouts consults the lottery this often, and after each new model. That takes about 0.1 ms."""
+"""A store with checkouts counts them this often, and after each new model."""
 CLOSED_GAP_S = 1200.0
 """After so long without a checkout, the store is taken to have been closed."""
 
@@ -86,9 +87,9 @@ class _SavedPanel(msgspec.Struct, frozen=True, array_like=True):
 
 
 class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
-    """Format 1 ends after `allowance`. The decisions of its plan are local-only, so that plan is dropped."""
+    """Format 1 ends after `allowance`, and its plan is dropped. `migrate_plan_times` reads the times of format 2."""
 
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     offer_ids: Annotated[list[str], Meta(max_length=MAX_RUN_COUNT)]
     unused: bool
     allowance: Annotated[float, Meta(le=sharing.SHARED_DECISION_BURST)]
@@ -100,7 +101,8 @@ class _SavedPlanner(msgspec.Struct, frozen=True, array_like=True):
     wait_s: float = 0.0
     slot_id: Annotated[int, Meta(ge=0, le=2**62)] = 0
     panels: Annotated[list[_SavedPanel], Meta(max_length=MAX_DEMAND_COUNT)] = []
-    plan_s: float = 0.0
+    mean_s: float = 0.0
+    last_s: float = 0.0
 
 
 class StorePlanner:
@@ -118,6 +120,8 @@ class StorePlanner:
         self._model: SegmentModel | None = None
         self._catalogue = Catalogue()
         self._has_new_model = False
+        self._idle_span_s = (0.0, 0.0)
+        """The times between which the store is on no panel of the model."""
         self._plan_offer_ids: list[str] = []
         self._queue: list[str] = []
         """The plan's remaining decisions, last first."""
@@ -134,6 +138,7 @@ class StorePlanner:
 
     def set_model(self, model: SegmentModel | None, catalogue: Catalogue) -> None:
         self._model, self._catalogue, self._has_new_model = model, catalogue, True
+        self._idle_span_s = (0.0, 0.0)
 
     def select_shared_offer(self) -> str | None:
         """Return the offer of the shared decision of a checkout that could contribute, if it has one."""
@@ -197,7 +202,7 @@ class StorePlanner:
         if self._saved is None:
             policy = self._policy
             saved = _SavedPlanner(
-                2,
+                3,
                 self._plan_offer_ids,
                 False,
                 float(policy.allowance[0]),
@@ -212,7 +217,8 @@ class StorePlanner:
                     _SavedPanel(int(slot_id), numbers[numbers != sharing.NO_OFFER].tolist())
                     for slot_id, numbers in zip(policy.panel_slot_ids[0], policy.measured_offers[0], strict=True)
                 ],
-                float(policy.plan_s[0]),
+                float(policy.mean_s[0]),
+                float(policy.last_s[0]),
             )
             self._saved = encode_message(saved)
         return self._saved
@@ -223,8 +229,11 @@ class StorePlanner:
         self._plan_offer_ids = saved.offer_ids[: len(saved.run_lengths)]
         self._served_count, self.cost, self._start_s = saved.served_count, saved.cost, saved.start_s
         self._deadline_s = policy.deadline_s[0] = saved.deadline_s
-        policy.allowance[0], policy.wait_s[0], policy.slot_id[0] = saved.allowance, saved.wait_s, saved.slot_id
-        policy.plan_s[0] = saved.plan_s
+        policy.allowance[0], policy.slot_id[0], policy.start_s[0] = saved.allowance, saved.slot_id, saved.start_s
+        times_s = saved.wait_s, saved.mean_s, saved.last_s
+        if saved.format_version == 2:
+            times_s = migrate_plan_times(saved.start_s, saved.wait_s, plan_s=saved.mean_s)
+        policy.wait_s[0], policy.mean_s[0], policy.last_s[0] = times_s
         policy.run_lengths[0, : len(saved.run_lengths)] = saved.run_lengths
         for index, panel in enumerate(saved.panels):
             policy.panel_slot_ids[0, index] = panel.slot_id
@@ -264,7 +273,14 @@ class StorePlanner:
 
     def _start_plan(self, status: SharingStatus) -> None:
         model, policy, now_s = self._model, self._policy, status.now_s
-        if model is None or status.budget_left < status.min_cost:
+        if (
+            model is None
+            or status.budget_left < status.min_cost
+            or self._idle_span_s[0] <= now_s < self._idle_span_s[1]
+        ):
+            return
+        self._idle_span_s = now_s, policy.find_next_draw_s(0, model.demands, now_s)
+        if now_s < self._idle_span_s[1]:
             return
         cost = self._select_cost(status)
         offer_ids = {offer.number: offer.offer_id for offer in self._catalogue.offers if offer.is_active(now_s)}
@@ -282,6 +298,7 @@ class StorePlanner:
         planned_numbers = [numbers.get(offer_id, sharing.NO_OFFER) for offer_id in self._plan_offer_ids]
         self._policy.offers[0, : len(planned_numbers)] = planned_numbers  # A dump has only their IDs.
         self._policy.update_waits(_STORE, model.demands, model.offer_numbers, now_s)
+        self._deadline_s = float(self._policy.deadline_s[0])
 
     def _build_queue(self, status: SharingStatus) -> None:
         """Interleave what is left of the runs of active offers, so that all advance in proportion to their lengths."""

@@ -24,6 +24,8 @@ MAX_VIEW_AGE_S = 2 * HOUR_S
 MAX_SEAL_DELAY_S = 120.0
 MAX_KEYLESS_SPAN_S = 12 * HOUR_S
 """Of the keyless decisions in one increment. The privacy guarantee for daily visitors depends on it."""
+MAX_PLAN_S = 0.8 * DAY_S
+"""A plan that starts in the morning does not take a few more decisions after the night, which would delay its seal."""
 RATE_MEMORY_S = HOUR_S
 MIN_DEADLINE_S = 30.0
 MIN_OBSERVED_CHECKOUT_COUNT = 5
@@ -38,7 +40,8 @@ class SharingPolicy:
     Attributes:
         offers: By store and run, the offer's number, or `NO_OFFER`.
         run_lengths: By store and run, the shared decisions that the plan asks for. Runs are served in turn.
-        plan_s: The expected duration of the plan's decisions.
+        start_s, mean_s, last_s: The start of the plan, and the mean and the latest time of its decisions.
+        wait_s: The age that its decisions should have at the seal.
         seal_s: The time from which a complete plan may be sealed, or infinity.
     """
 
@@ -53,7 +56,7 @@ class SharingPolicy:
         """By demand, the last slot in which the store was on the panel."""
         self.measured_offers = np.full((count, MAX_DEMAND_COUNT, MAX_RUN_COUNT), NO_OFFER)
         """By demand, the offers of the store's plans in that slot."""
-        self.deadline_s, self.wait_s, self.plan_s = np.zeros((3, count))
+        self.start_s, self.mean_s, self.last_s, self.deadline_s, self.wait_s = np.zeros((5, count))
         self.seal_s = np.full(count, np.inf)
         self.allowance = np.full(count, SHARED_DECISION_BURST)
         self.checkout_count = np.zeros(count)
@@ -101,11 +104,12 @@ class SharingPolicy:
         can_start = (self.allowance[stores] > 0) & (has_keyless_budget | ~is_final)
         can_start &= self.checkout_count[stores] >= MIN_OBSERVED_CHECKOUT_COUNT
         for index, demand in sorted(enumerate(demands), key=lambda item: item[0] < lottery.FIRST_ANCHOR_INDEX):
-            if not (demand.panel_probability or demand.final_probability):
+            if not demand.is_open(now_s):
                 continue
-            slot_ids = lottery.get_slot_ids(self._store_keys[stores], now_s, demand.slot_exponent, index)
+            slot_ids = demand.get_slot_ids(self._store_keys[stores], now_s, index)
             probability = np.where(is_final, demand.final_probability, demand.panel_probability)
             is_drawn = can_start & (lottery.draw_panel_numbers(self._store_keys[stores], slot_ids) < probability)
+            is_drawn &= has_keyless_budget | (unspent + 1 >= demand.min_unspent_share * (keyed + 1))
             if is_drawn.any() and (demand.weight > 0).any():
                 members = stores[is_drawn]
                 self.measured_offers[members[slot_ids[is_drawn] != self.panel_slot_ids[members, index]], index] = (
@@ -115,6 +119,20 @@ class SharingPolicy:
                 self._choose_runs(members, index, demand, offer_numbers, rates[is_drawn], is_final[is_drawn], now_s)
                 can_start &= self.remaining_count[stores] == 0
         return stores[self.remaining_count[stores] > 0]
+
+    def find_next_draw_s(self, store: int, demands: Sequence[Demand], now_s: float) -> float:
+        """Return a time before which `start_plans` starts no plan at `store` with `demands`."""
+        keys, next_s = self._store_keys[store : store + 1], np.inf
+        for index, demand in enumerate(demands):
+            if not (probability := max(demand.panel_probability, demand.final_probability)):
+                continue
+            slot_ids = demand.get_slot_ids(keys, now_s, index)
+            measured_count = np.count_nonzero(self.measured_offers[store, index] != NO_OFFER)
+            is_done = slot_ids[0] == self.panel_slot_ids[store, index] and measured_count >= demand.slot_run_count
+            if demand.is_open(now_s) and not is_done and lottery.draw_panel_numbers(keys, slot_ids)[0] < probability:
+                return now_s
+            next_s = min(next_s, float(demand.get_next_draw_s(keys, now_s)[0]))
+        return next_s
 
     def _lacks_unspent_keys(self, stores: IntArray) -> BoolArray:
         checkouts, _, _, unspent = self.traffic[:, stores]
@@ -153,23 +171,23 @@ class SharingPolicy:
         )
         self.run_lengths[stores[rows], runs] = lengths[rows, runs]
         self.remaining_count[stores] = (lengths * is_planned).sum(axis=1)
-        plan_s = self.plan_s[stores] = self.remaining_count[stores] / rates
-        self.deadline_s[stores] = now_s + np.clip(
-            constants.PLAN_OVERRUN * plan_s, MIN_DEADLINE_S, np.maximum(DAY_S, duration_s)
-        )
+        self.start_s[stores] = self.mean_s[stores] = self.last_s[stores] = now_s
+        max_duration_s = np.maximum(MAX_PLAN_S, duration_s)
+        plan_s = self.remaining_count[stores] / rates
+        self.deadline_s[stores] = now_s + np.clip(constants.PLAN_OVERRUN * plan_s, MIN_DEADLINE_S, max_duration_s)
         self.wait_s[stores] = self._compute_waits_s(stores, (demand.wait_s[order] * is_planned).max(axis=1))
 
     def _compute_waits_s(self, stores: IntArray, typical_s: FloatArray) -> FloatArray:
-        """Waits vary between stores, so that the chain can learn the delays. Early decisions have waited already."""
+        """Waits vary between stores, so that the chain can learn the delays."""
         draws = lottery.draw_wait_numbers(self._store_keys[stores], self.slot_id[stores])
         wait_s = typical_s * constants.WAIT_SPREAD ** (2 * draws - 1)
-        wait_s = wait_s**2 / (wait_s + self.plan_s[stores] / 2 + 1e-9)
         return np.minimum(np.where(lottery.is_anchor_slot(self.slot_id[stores]), typical_s, wait_s), lottery.MAX_WAIT_S)
 
     def update_waits(self, stores: IntArray, demands: Sequence[Demand], offer_numbers: IntArray, now_s: float) -> None:
         """Give the plans of `stores` the waits of a newer view. `offer_numbers` is ascending.
 
-        Once the first increments of a panel have shown that redemptions are late, the others wait for them.
+        Once the first increments of a panel have shown that redemptions are late, the others wait for them, and a
+        run that is now far too short continues.
         """
         if demands and len(offer_numbers):
             stores = stores[~lottery.is_anchor_slot(self.slot_id[stores])]
@@ -178,12 +196,33 @@ class SharingPolicy:
             is_known = offer_numbers[indexes] == offers
             demand_indexes = (self.panel_slot_ids[stores, : len(demands)] == self.slot_id[stores, None]).argmax(axis=1)
             waits_s = np.array([demand.wait_s for demand in demands])[demand_indexes[:, None], indexes]
-            wait_s, seal_s = self._compute_waits_s(stores, (waits_s * is_known).max(axis=1)), self.seal_s[stores]
+            wait_s = self._compute_waits_s(stores, (waits_s * is_known).max(axis=1))
             # An offer that has ended is in no view, but its redemptions are still due.
             lacks_offer = (~is_known & (self.run_lengths[stores] > 0)).any(axis=1)
-            wait_s = np.maximum(wait_s, self.wait_s[stores] * lacks_offer)
-            self.seal_s[stores] = np.maximum(seal_s + (wait_s - self.wait_s[stores]), np.minimum(seal_s, now_s))
-            self.wait_s[stores] = wait_s
+            self.wait_s[stores] = np.maximum(wait_s, self.wait_s[stores] * lacks_offer)
+            lengths = np.array([demand.run_length for demand in demands])[demand_indexes, indexes[:, 0]]
+            end_s = self.start_s[stores] + np.array([demand.plan_duration_s for demand in demands])[demand_indexes]
+            is_extended = is_known[:, 0] & (lengths > 2 * self.run_lengths[stores, 0]) & (now_s < end_s)
+            probabilities = np.array([demand.panel_probability for demand in demands])[demand_indexes]
+            is_extended &= lottery.draw_panel_numbers(self._store_keys[stores], self.slot_id[stores]) < probabilities
+            self._extend_first_runs(stores[is_extended], lengths[is_extended], end_s[is_extended])
+            seal_s = self.seal_s[stores]
+            self.seal_s[stores] = np.where(
+                np.isfinite(seal_s), np.maximum(self._compute_seal_s(stores), np.minimum(seal_s, now_s)), np.inf
+            )
+
+    def _extend_first_runs(self, stores: IntArray, lengths: FloatArray, end_s: FloatArray) -> None:
+        added_counts = np.ceil(lengths).astype(np.int64) - self.run_lengths[stores, 0]
+        self.run_lengths[stores, 0] += added_counts
+        self.remaining_count[stores] += added_counts
+        self.deadline_s[stores] = np.maximum(self.deadline_s[stores], end_s)
+
+    def _compute_seal_s(self, stores: IntArray) -> FloatArray:
+        """Early decisions have waited already, but an anchor's last one also gets the whole wait."""
+        mean_s, wait_s = self.mean_s[stores], self.wait_s[stores]
+        end_s = np.where(self.remaining_count[stores] > 0, self.deadline_s[stores], self.last_s[stores])
+        is_anchor = lottery.is_anchor_slot(self.slot_id[stores])
+        return np.where(is_anchor, end_s + wait_s, mean_s + np.hypot(end_s - mean_s, wait_s))
 
     def count_served(self, stores: IntArray) -> IntArray:
         """Return the shared decisions so far by store and run. All runs advance in proportion to their lengths."""
@@ -195,15 +234,18 @@ class SharingPolicy:
         """Record `counts` more shared decisions, the last of them at `time_s`."""
         self.remaining_count[stores] -= counts
         self.allowance[stores] -= counts
-        is_complete = (self.remaining_count[stores] <= 0) | (time_s >= self.deadline_s[stores])
-        self.seal_s[stores] = np.where(is_complete, time_s, self.deadline_s[stores]) + self.wait_s[stores]
+        share = counts / np.maximum(self.run_lengths[stores].sum(axis=1) - self.remaining_count[stores], 1)
+        previous_s = np.maximum(self.last_s[stores], time_s - HOUR_S)  # The store may have been closed since.
+        last_s = self.last_s[stores] = np.maximum(self.last_s[stores], time_s)
+        self.mean_s[stores] += share * ((previous_s + last_s) / 2 - self.mean_s[stores])
+        self.seal_s[stores] = self._compute_seal_s(stores)
 
     def stop_keyless_plans(self, stores: IntArray, last_decision_s: FloatArray) -> None:
         """The increments of `stores` take no more keyless decisions. Cut off the plans that keys cannot complete."""
         is_stopped = self._lacks_unspent_keys(stores) & (self.checkout_count[stores] >= MIN_KEYLESS_CHECKOUT_COUNT)
         stores = stores[is_stopped]
         self.deadline_s[stores] = np.minimum(self.deadline_s[stores], last_decision_s[is_stopped])
-        self.seal_s[stores] = self.deadline_s[stores] + self.wait_s[stores]
+        self.seal_s[stores] = self._compute_seal_s(stores)
 
     def is_serving(self, now_s: float) -> BoolArray:
         """Return, by store, whether its next checkout that can contribute is a shared decision."""

@@ -41,6 +41,8 @@ class Demand:
         weight: Proportional to how often each offer is measured.
         run_length: The decisions in a run.
         wait_s: The typical time that redemptions get to arrive before the seal.
+        round_start_s: If set, all stores share one slot, which starts then. Stores of release 0.3 ignore it.
+        min_unspent_share: A store joins only if this share of its keyed checkouts is unspent, or with keyless budget.
     """
 
     panel_probability: float
@@ -51,6 +53,25 @@ class Demand:
     weight: FloatArray
     run_length: FloatArray
     wait_s: FloatArray
+    round_start_s: float | None = None
+    min_unspent_share: float = 0.0
+
+    def is_open(self, time_s: float) -> bool:
+        """Return whether a plan may start at `time_s`. A round expires before its rows would be outside its slot."""
+        age_s = 0.0 if self.round_start_s is None else time_s - self.round_start_s
+        return bool(self.panel_probability or self.final_probability) and 0 <= age_s < 3 * 2**self.slot_exponent
+
+    def get_next_draw_s(self, store_keys: KeyArray, time_s: float) -> FloatArray:
+        """Return the time after `time_s` at which each store's next slot starts."""
+        if self.round_start_s is not None:
+            return np.full(len(store_keys), self.round_start_s if time_s < self.round_start_s else np.inf)
+        slot_s, phase = 2.0**self.slot_exponent, _draw_phases(store_keys)
+        return np.asarray((np.floor(time_s / slot_s + phase) + 1 - phase) * slot_s)
+
+    def get_slot_ids(self, store_keys: KeyArray, time_s: float, demand_index: int = 0) -> IntArray:
+        if self.round_start_s is None:
+            return get_slot_ids(store_keys, time_s, self.slot_exponent, demand_index)
+        return np.full(len(store_keys), get_round_slot_id(self.round_start_s, self.slot_exponent))
 
     def select_offers(self, offer_indexes: IndexArray) -> Self:
         return replace(self, **{name: getattr(self, name)[offer_indexes] for name in OFFER_FIELDS})
@@ -69,8 +90,13 @@ def get_slot_ids(store_keys: KeyArray, time_s: float, slot_exponent: int, demand
     The highest bits tell an anchor's slots from those of the other demands.
     """
     tag = max(demand_index + 1 - FIRST_ANCHOR_INDEX, 0) << _ANCHOR_SHIFT
-    phase = _draw_uniform(store_keys, np.zeros(1, np.int64), _PHASE_SALT)
+    phase = _draw_phases(store_keys)
     return np.asarray(((2 * (max(time_s, 0.0) / 2**slot_exponent + phase).astype(np.int64) + 1) << slot_exponent) + tag)
+
+
+def get_round_slot_id(start_s: float, slot_exponent: int) -> int:
+    """Return the ID of the last slot that any store is in at `start_s`."""
+    return (2 * int(start_s / 2**slot_exponent) + 3) << slot_exponent
 
 
 def is_anchor_slot(slot_ids: IntArray) -> BoolArray:
@@ -83,6 +109,10 @@ def get_slot_spans_s(slot_ids: IntArray) -> tuple[FloatArray, FloatArray]:
     slot_ids = slot_ids - (tags << _ANCHOR_SHIFT)
     length_s = slot_ids & -slot_ids
     return (slot_ids - 3 * length_s) / 2, (slot_ids + length_s) / 2
+
+
+def _draw_phases(store_keys: KeyArray) -> FloatArray:
+    return _draw_uniform(store_keys, np.zeros(1, np.int64), _PHASE_SALT)
 
 
 def draw_panel_numbers(store_keys: KeyArray, slot_ids: IntArray) -> FloatArray:

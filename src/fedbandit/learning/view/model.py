@@ -120,6 +120,8 @@ class _WireDemand(msgspec.Struct, frozen=True, array_like=True):
     slot_exponent: Annotated[int, Meta(ge=0, le=demands.MAX_SLOT_EXPONENT)]
     slot_run_count: Annotated[int, Meta(ge=1, le=demands.MAX_RUN_COUNT)]
     plan_duration_s: Annotated[float, Meta(ge=0, le=demands.MAX_WAIT_S)]
+    round_start_s: Seconds | None = None
+    min_unspent_share: _Fraction = 0.0
 
 
 class _WireModel(msgspec.Struct, frozen=True, array_like=True):
@@ -181,6 +183,8 @@ def encode_model(model: SegmentModel) -> bytes:
             each.slot_exponent,
             each.slot_run_count,
             float(each.plan_duration_s),
+            each.round_start_s,
+            float(each.min_unspent_share),
         )
         for each in model.demands
     ]
@@ -230,7 +234,10 @@ def decode_model(data: bytes) -> SegmentModel:
         codes = _decompress_columns(wire.delay_columns, dict.fromkeys(_DELAY_SCALES, (count,)))
         arrays |= {name: scale.restore(codes[name]) for name, scale in _DELAY_SCALES.items()}
     columns = zip(wire.demands + wire.anchors, *(arrays.pop(name) for name in demands.OFFER_FIELDS), strict=True)
-    decoded_demands = tuple(Demand(*msgspec.structs.astuple(each), *rows) for each, *rows in columns)
+    decoded_demands = tuple(
+        Demand(**msgspec.structs.asdict(each), **dict(zip(demands.OFFER_FIELDS, rows, strict=True)))
+        for each, *rows in columns
+    )
     prior = Prior(
         time_s=wire.time_s,
         bin_start_s=bin_start_s,

@@ -1,6 +1,5 @@
 """Turns the value of evidence into demands: probes, a survey, and two anchors."""
 
-import math
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -8,24 +7,27 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray
-from fedbandit.learning.demand import anchors, design, value
+from fedbandit.learning.demand import anchors, design, panels, regret_budget, rounds, value
 from fedbandit.learning.demand.design import Runs, Yields
+from fedbandit.learning.demand.revenue import RevenueSummary, summarize_revenue
 from fedbandit.learning.demand.supply import Supply, describe_supply
-from fedbandit.learning.demand.value import RevenueSummary, Stakes
+from fedbandit.learning.demand.value import Stakes
+from fedbandit.learning.demand_history import DemandHistory
 from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
-from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, MIN_DEADLINE_S, split_cost
-from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_RUN_LENGTH, MAX_SLOT_EXPONENT, MIN_SLOT_EXPONENT, Demand
+from fedbandit.learning.store.sharing import MAX_PLAN_S, MIN_DEADLINE_S, split_cost
+from fedbandit.learning.view.demand import MAX_SLOT_EXPONENT, MAX_WAIT_S, Demand
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S
 from fedbandit.privacy.budget import compute_noise_variance
+from fedbandit.protocol.catalogue import compute_segment_shares
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MIN_PERIOD_LIMIT
 
-LAUNCH_SLOT_EXPONENT = 15
 LAUNCH_DOWNLOAD_INTERVAL_S = 60.0
 """Before any evidence the model does not change, and stores that hold their download get the first one that does."""
+MIN_TRUSTED_ROWS = 1.5
 _PRICES = np.append(0.0, np.geomspace(0.02, 200, 40))
 """Of a customer, over the best revenue of a checkout."""
 
@@ -39,19 +41,24 @@ class Request(NamedTuple):
     """By offer, the share of its mean's error variance that the demand is about to remove."""
     response_s: float
     """The time from a change of the demand to its evidence."""
+    history: DemandHistory
 
 
 def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float) -> Request:
     assert fit.prepared is not None
     supply, offers, now_s = describe_supply(fit, fit.prepared, chain), fit.offers, chain.now_s
-    is_unstocked, stock_probability = _find_unstocked_offers(fit, fit.prepared.rows, now_s)
+    rows = fit.prepared.rows
+    is_unstocked, stock_probability = _find_unstocked_offers(fit, rows, now_s)
     supply = supply._replace(is_active=supply.is_active * stock_probability)
+    # An unstocked offer's runs are worth something only if the stock has arrived.
+    shares = np.where(is_unstocked, 1.0, np.clip(fit.eligibility.shares, 0.0, 1.0))
+    fit = replace(fit, eligibility=fit.eligibility._replace(shares=shares))
     log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), np.arange(len(offers.values)))
     checkouts_per_s = supply.checkouts_per_s * (chain.segment_store_counts + 1e-3)
-    summary = value.summarize_revenue(fit, log_rate, supply.is_active, checkouts_per_s)
+    summary = summarize_revenue(fit, log_rate, supply.is_active * _get_served_shares(fit, chain), checkouts_per_s)
     _, sum_cost = split_cost(max(chain.budget_limit, MIN_PERIOD_LIMIT))
     noise_variance = noise_variance_factor * float(compute_noise_variance(float(sum_cost)))
-    yields = _estimate_yields(fit, supply, summary, is_unstocked, noise_variance)
+    yields = _estimate_yields(fit, supply, summary, noise_variance)
 
     offer_age_s = np.minimum(supply.age_s, np.abs(now_s - offers.prior.start_s))
     redemptions_per_s = supply.checkouts_per_s * supply.compute_mean(yields.rate)
@@ -60,38 +67,57 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     change_s = max(offer_age_s[offers.end_s > now_s].min(), min(run_s / constants.RUN_LENGTH_RATIO, supply.age_s))
     download_interval_s = float(np.clip(0.1 * change_s, MIN_DOWNLOAD_INTERVAL_S, MAX_DOWNLOAD_INTERVAL_S))
     stakes, runs = _design_probes(fit, supply, yields, stakes, float(summary.best_revenue.mean()), download_interval_s)
-    plan_s = max(DEFAULT_UPLOAD_INTERVAL_S, supply.compute_mean(runs.wait_s) / 2)
-    survey_runs = design.create_runs(fit, supply, yields, constants.RUN_LENGTH_RATIO, plan_s, DAY_S, runs.wait_s)
+    # The survey is not urgent. Its longer wait yields more, and shows the delays beyond those of the probes.
+    wait_s = np.minimum(constants.WAIT_SPREAD * runs.wait_s, MAX_WAIT_S)
+    plan_s = float(np.clip(supply.compute_mean(runs.wait_s) / 2, DEFAULT_UPLOAD_INTERVAL_S, MAX_PLAN_S))
+    survey_runs = design.create_runs(fit, supply, yields, constants.RUN_LENGTH_RATIO, plan_s, MAX_PLAN_S, wait_s)
 
-    response_s, weight = (
-        runs.cycle_s + download_interval_s,
-        value.compute_chain_weight(chain.store_count) * supply.is_active,
-    )
-    cost = stakes.decision_cost * runs.length / runs.information
-    deficit = weight * value.compute_mean_deficit(fit, summary, stakes, cost, response_s)
-    probes, survey = _plan_panels(fit, supply, stakes, runs, survey_runs, weight, deficit, response_s)
-    if not supply.age_s:
-        probes = _plan_launch(fit, supply, yields)
+    response_s = runs.cycle_s + download_interval_s
+    weight = value.compute_chain_weight(chain.store_count) * supply.is_active
+    budget = regret_budget.compute_budget(fit, rows, supply, summary, now_s)
+    start_s = float(offers.prior.start_s.max(where=supply.is_active > 0, initial=0.0))
+    schedule = rounds.advance_rounds(fit.demand_history.rounds, offers.numbers, now_s, response_s, start_s)
+    pending, cost = schedule.pending_counts * runs.information, stakes.decision_cost * runs.length / runs.information
+    deficit = weight * value.compute_mean_deficit(fit, summary, stakes, cost, response_s, pending)
+    if supply.age_s:
+        survey, amounts = _plan_survey(fit, supply, stakes, runs, survey_runs, weight, deficit, response_s, budget)
+        probes, history = _plan_probes(fit, supply, runs, schedule, amounts, response_s, survey.slot_exponent)
+        is_unmeasured = supply.is_active * (np.bincount(rows.offers, rows.trust, len(weight)) < MIN_TRUSTED_ROWS)
+        census = panels.plan_census(survey, survey_runs, supply, is_unmeasured, max(now_s - start_s, 0.0), now_s)
+        survey = census if census is not None and budget.can_pay(census, supply.store_count) else survey
+    else:
+        immediate_share = supply.compute_mean(fit.delays.predict_shares(np.array(MIN_DEADLINE_S)))
+        probes = panels.plan_launch(supply, yields, immediate_share, anchors.compute_waiting_share(chain.store_count))
+        survey = replace(probes, panel_probability=0.0, final_probability=0.0, slot_exponent=MAX_SLOT_EXPONENT)
+        history = DemandHistory()
         download_interval_s = download_interval_s if fit.refit_row_count else LAUNCH_DOWNLOAD_INTERVAL_S
-        survey = replace(survey, panel_probability=0.0, final_probability=0.0, slot_exponent=MAX_SLOT_EXPONENT)
-    supplied = deficit * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LARGE_CHAIN_SIZE)
+    supplied = (deficit + pending) * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LARGE_CHAIN_SIZE)
     # If even the chain's evidence takes a day, one store cannot learn a mean before it.
     resolved_share = np.maximum(supplied / (1 + supplied), weight * min(runs.cycle_s / DAY_S, 1.0))
     demands = probes, survey, *anchors.plan_anchors(fit, supply, yields, stakes, survey_runs, weight)
-    return Request(demands, download_interval_s, resolved_share, response_s)
+    return Request(demands, download_interval_s, resolved_share, response_s, history)
 
 
-def _estimate_yields(
-    fit: Fit, supply: Supply, summary: RevenueSummary, is_unstocked: BoolArray, noise_variance: float
-) -> Yields:
-    weights, values = summary.checkouts_per_s[:, 0], fit.offers.values
-    # An unstocked offer's runs are worth something only if the stock has arrived.
-    shares = np.where(is_unstocked, 1.0, np.average(fit.eligibility.shares, axis=0, weights=weights))
+def _get_served_shares(fit: Fit, chain: ChainDescription) -> FloatArray:
+    """Return, by segment and offer, the share of the stores that serve it."""
+    shares = np.ones((len(chain.segment_store_counts), len(fit.offers.numbers)))
+    indexes = {number: index for index, number in enumerate(fit.offers.numbers.tolist())}
+    for offer in chain.catalogue.offers if len(chain.segment_names) == len(shares) else ():
+        served_shares = chain.served_shares.get(offer.offer_id)
+        if offer.number in indexes and (offer.segments or served_shares is not None):
+            shares[:, indexes[offer.number]] = compute_segment_shares(
+                offer.segments, served_shares, chain.segment_names
+            )
+    return shares
+
+
+def _estimate_yields(fit: Fit, supply: Supply, summary: RevenueSummary, noise_variance: float) -> Yields:
+    values, shares = fit.offers.values, summary.average_segments(fit.eligibility.shares)
     # A run that is too short for the true level loses more than one that is too long.
     shares *= np.exp(-np.sqrt(fit.paths.level_variance) * (supply.age_s > 0))
     best_rate = np.minimum(summary.best_revenue.mean() / values, 1.0)
     # Of an offer far below the best, only a rise matters.
-    rate = np.clip(np.average(summary.revenue, axis=0, weights=weights) / values, MIN_RESOLVED_SHARE * best_rate, 1.0)
+    rate = np.clip(summary.average_segments(summary.revenue) / values, MIN_RESOLVED_SHARE * best_rate, 1.0)
     spread = fit.structure.spread + fit.structure.level_variance / 4
     return Yields(shares * rate, shares * np.sqrt(rate * np.maximum(rate, best_rate)), spread, noise_variance)
 
@@ -100,7 +126,7 @@ def _design_probes(
     fit: Fit, supply: Supply, yields: Yields, stakes: Stakes, best_revenue: float, download_interval_s: float
 ) -> tuple[Stakes, Runs]:
     """Return `stakes` with the customers' price, and the runs. At that price the offers' needs fit their allowance."""
-    priced = stakes
+    priced, eligible_share = stakes, supply.compute_mean(fit.eligibility.shares.mean(axis=0))
     for _ in range(2):
         plan_s, wait_s = design.choose_design(fit, supply, yields, priced, download_interval_s)
         runs = design.create_runs(fit, supply, yields, 1 / constants.RUN_LENGTH_RATIO, plan_s, plan_s, wait_s)
@@ -112,14 +138,14 @@ def _design_probes(
         depletion_price = (
             constants.DEPLETION_PRICE_PER_DAY * supply.customer_budget_s / DAY_S / supply.usable_share**0.5
         )
-        price = max(price, depletion_price * min(runs.run_s / (DAY_S / 4), 1.0))
+        price = max(price, eligible_share * depletion_price * min(runs.run_s / (DAY_S / 4), 1.0))
         priced = stakes._replace(decision_cost=stakes.decision_cost + price * best_revenue)
         if price < _PRICES[1]:
             break
     return priced, runs
 
 
-def _plan_panels(
+def _plan_survey(
     fit: Fit,
     supply: Supply,
     stakes: Stakes,
@@ -128,51 +154,50 @@ def _plan_panels(
     weight: FloatArray,
     deficit: FloatArray,
     response_s: float,
-) -> tuple[Demand, Demand]:
-    """Return the probes and the survey. `deficit` is that of the means."""
+    budget: regret_budget.Budget,
+) -> tuple[Demand, FloatArray]:
+    """Return the survey, and the information that it leaves to the next probes. `deficit` is that of the means."""
     cost = stakes.decision_cost * runs.length / runs.information
     remaining_s, jump_loss_rate = np.maximum(supply.remaining_s - response_s, 0.0), stakes.jump_loss_rate / cost
     monitoring_rate, suspicion_rate = value.compute_check_rates(fit, jump_loss_rate, remaining_s, response_s)
     monitoring_rate /= 1 + deficit * fit.paths.offer_variance  # The probes of an unknown mean also show its jumps.
     niche_loss = value.compute_search_share(supply.store_count) ** 2 * jump_loss_rate * remaining_s
-    suspicion_rate += value.compute_niche_deficit(fit, niche_loss) / response_s
+    checks = weight * (suspicion_rate * response_s + budget.scale * value.compute_niche_deficit(fit, niche_loss))
 
     survey_s = min(constants.SURVEY_RUN_COUNT, max(supply.is_active.sum(), 1)) / survey_runs.runs_per_s
     mean_value = stakes._replace(lifetime_s=supply.remaining_s).compute_target(cost, survey_s) ** 2
-    survey_rate = weight * np.maximum(value.compute_structure_deficit(fit, mean_value) / survey_s, monitoring_rate)
+    structure_rate = value.compute_structure_deficit(fit, mean_value) / survey_s
+    # A store alone would test the return of a fallen offer too, so the budget does not limit that.
+    monitoring_rate *= np.maximum(budget.scale, -(np.expm1(-value.compute_falls(fit)) ** 3))
+    survey_rate = weight * np.maximum(budget.scale * structure_rate, monitoring_rate)
     # Stores that the probes need are not free for the survey.
     probe_share = (deficit / runs.information).sum() / (runs.runs_per_s * response_s * supply.store_count)
     survey_rate /= max(probe_share / design.compute_available_share(response_s, supply.age_s), 1.0)
-    survey = _create_demand(survey_rate, survey_runs, supply, survey_s, fit.slot_exponents[1])
-
-    timely_rate = survey_rate * min(1.0, response_s / survey_runs.cycle_s) ** 2
-    probe_rate = np.maximum(deficit / (response_s + constants.ONSET_SHARE * runs.cycle_s) - timely_rate, 0.0)
-    probe_rate += weight * suspicion_rate
-    if supply.next_start_s < runs.cycle_s:  # A store that is still waiting misses the new offers' first panel.
-        probe_rate *= 1 - supply.next_start_share * min(runs.cycle_s / (DAY_S / 2), 1.0)
-    return _create_demand(probe_rate, runs, supply, runs.cycle_s, fit.slot_exponents[0], survey.slot_exponent), survey
+    slots = panels.Slots(survey_s, fit.demand_history.slot_exponents[1])
+    timely = survey_rate * response_s * min(1.0, response_s / survey_runs.cycle_s) ** 2
+    survey = panels.create_steady_demand(survey_rate, survey_runs, supply, slots)
+    return survey, np.maximum(deficit - timely, 0.0) + checks
 
 
-def _plan_launch(fit: Fit, supply: Supply, yields: Yields) -> Demand:
-    """Return the first probes, which show the stores' traffic, and whether redemptions come at once.
-
-    As far as the outcome windows suggest that they do not, a few stores are enough for that.
-    """
-    count, share = supply.store_count, supply.compute_mean(fit.delays.predict_shares(np.array(MIN_DEADLINE_S)))
-    probability = max(
-        share**2 * min(constants.LAUNCH_PANEL_SIZE / count, constants.MAX_PANEL_PROBABILITY),
-        min(constants.MIN_PANEL_SIZE / count, anchors.compute_waiting_share(count)),
-    )
-    # A few stores must show some redemptions if there are any.
-    redemption_count = max(
-        constants.LAUNCH_RUN_REDEMPTIONS, min(constants.CHECK_INFORMATION / (probability * count), 1.5)
-    )
-    length = np.clip(redemption_count * math.sqrt(yields.noise_variance / 2 + 0.1) / yields.rate, 1, MAX_RUN_LENGTH)
-    final_probability, wait_s = (
-        min(probability, constants.FINAL_LAUNCH_SHARE),
-        np.full(len(length), MIN_DOWNLOAD_INTERVAL_S),
-    )
-    return Demand(probability, final_probability, LAUNCH_SLOT_EXPONENT, 1, 0.0, supply.is_active, length, wait_s)
+def _plan_probes(
+    fit: Fit,
+    supply: Supply,
+    runs: Runs,
+    schedule: rounds.Schedule,
+    amounts: FloatArray,
+    response_s: float,
+    survey_exponent: int,
+) -> tuple[Demand, DemandHistory]:
+    """Ask for `amounts` of information in a round, or at a steady rate if so few runs would not fill a panel."""
+    if supply.next_start_s < runs.cycle_s:  # A store that is still waiting misses the new offers' first round.
+        amounts = amounts * (1 - supply.next_start_share * min(runs.cycle_s / (DAY_S / 2), 1.0))
+    run_counts, new_rounds = amounts / runs.information, schedule.past_rounds
+    if schedule.current_round.probability or run_counts.sum() >= min(constants.MIN_PANEL_SIZE, supply.store_count / 4):
+        probes, new_rounds = panels.create_round(run_counts, runs, supply, schedule, response_s)
+    else:
+        slots = panels.Slots(runs.cycle_s, fit.demand_history.slot_exponents[0], survey_exponent)
+        probes = panels.create_steady_demand(amounts / response_s, runs, supply, slots)
+    return probes, DemandHistory((probes.slot_exponent, survey_exponent), new_rounds)
 
 
 def _find_unstocked_offers(fit: Fit, rows: Rows, now_s: float) -> tuple[BoolArray, FloatArray]:
@@ -190,44 +215,3 @@ def _find_unstocked_offers(fit: Fit, rows: Rows, now_s: float) -> tuple[BoolArra
     probability = np.minimum((now_s - last_s) / np.minimum(now_s - first_s, DAY_S), 1.0)
     is_unstocked = (weights < MIN_RESOLVED_SHARE) & np.isfinite(last_s)
     return is_unstocked, np.where(is_unstocked, probability, 1.0)
-
-
-def _create_demand(
-    information_rates: FloatArray,
-    runs: Runs,
-    supply: Supply,
-    slot_s: float,
-    last_exponent: int,
-    taken_exponent: int | None = None,
-) -> Demand:
-    """Return the demand that yields `information_rates` per second, with slots of about `slot_s`."""
-    run_rates = information_rates / runs.information
-    total_rate = float(run_rates.sum()) + 1e-12
-    # An offer is measured at most once in a slot, so the most needed one limits a slot's runs.
-    max_run_count = constants.RUN_COUNT_SLACK * total_rate / (run_rates.max() + 1e-12)
-    run_count = int(np.clip(min(runs.runs_per_s * slot_s + 0.5, max_run_count), 1, MAX_RUN_COUNT))
-    panel_size = min(constants.MIN_PANEL_SIZE, 3 * constants.FAULTY_SHARE * supply.store_count)
-    exponent = math.log2(max(slot_s, min(panel_size * run_count / total_rate, 64 * slot_s)))
-    # Another length means another panel, whose stores start from the beginning.
-    is_close = -1.0 < last_exponent - exponent < 1.5
-    slot_exponent = last_exponent if is_close else int(np.clip(round(exponent), MIN_SLOT_EXPONENT, MAX_SLOT_EXPONENT))
-    if slot_exponent == taken_exponent:  # The rows of a slot are compared, so two demands must not share one.
-        slot_exponent += 1 if slot_exponent == MIN_SLOT_EXPONENT else -1
-    slot_s = 2.0**slot_exponent
-    slot_runs, age_share = total_rate * slot_s / supply.store_count, slot_s / (supply.age_s + slot_s)
-    final_plan_s = min(constants.FINAL_DURATION_FACTOR * runs.plan_duration_s, MAX_KEYLESS_SPAN_S / 2)
-    final_share = slot_runs / np.clip(final_plan_s / runs.run_s, 1, run_count) / (1.01 - supply.keyless_spent_share)
-    spending_s = min(slot_s, 8 * runs.cycle_s)  # The members of a long slot all start at once.
-    affordable_share = spending_s / max(supply.budget_s, spending_s) + constants.FINAL_LAUNCH_SHARE * age_share
-    return Demand(
-        panel_probability=min(
-            slot_runs / min(run_count, runs.runs_per_s * slot_s), design.compute_available_share(slot_s, supply.age_s)
-        ),
-        final_probability=float(min(final_share, affordable_share, 1.0)),
-        slot_exponent=slot_exponent,
-        slot_run_count=run_count,
-        plan_duration_s=runs.plan_duration_s,
-        weight=run_rates / (run_rates.max() + 1e-300),
-        run_length=runs.length,
-        wait_s=runs.wait_s,
-    )

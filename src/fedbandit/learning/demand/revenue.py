@@ -1,0 +1,82 @@
+"""The competition between the offers for one checkout: its best revenue, each offer's regret, and its margin.
+
+Offers are independent. Each is present with its eligible share, and its log revenue in a store is logistic. So an
+offer of middling revenue matters if few customers are eligible for the better ones.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.estimation.fit import Fit
+
+_LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
+_LEVEL_COUNT = 32
+_EXPLOITED_SPREAD_SHARE = 1 / 3
+
+
+class RevenueSummary(NamedTuple):
+    """The first two are by segment, and the others by segment and offer.
+
+    Attributes:
+        best_revenue: That of a store's private decision.
+        regret: That of a shared decision. An ineligible customer is served privately, and costs nothing.
+        margin_density: The density at which the offer ties with the best other one, relative to `best_revenue`.
+    """
+
+    checkouts_per_s: FloatArray
+    best_revenue: FloatArray
+    revenue: FloatArray
+    regret: FloatArray
+    margin_density: FloatArray
+
+    @property
+    def loss_rates(self) -> FloatArray:
+        return self.checkouts_per_s * self.best_revenue * self.margin_density
+
+    def average_segments(self, values: FloatArray) -> FloatArray:
+        return np.asarray(np.average(values, axis=0, weights=self.checkouts_per_s[:, 0]))
+
+
+def summarize_revenue(
+    fit: Fit, log_rate: FloatArray, served_shares: FloatArray, checkouts_per_s: FloatArray
+) -> RevenueSummary:
+    log_revenue, eligible_shares = log_rate + np.log(fit.offers.values), fit.eligibility.shares
+    presence = served_shares * eligible_shares
+    spread, error = fit.structure.spread, fit.paths.offer_variance + fit.paths.segment_variance
+    scale = _LOGISTIC_SCALE * np.sqrt(spread + error + constants.CELL_VARIANCE)
+    levels = _create_levels(log_revenue, presence, float(scale.max(where=presence > 0, initial=0.01)))
+    revenue, lowest, steps = np.exp(log_revenue), np.exp(levels[0]), np.exp(levels) * (levels[1] - levels[0])
+
+    above, none_above = _compare_offers(levels, log_revenue, scale, presence)
+    hazards = presence * above * (1 - above) / (scale * (1 - presence * above))
+    other_hazards = np.maximum(hazards.sum(axis=2, keepdims=True) - hazards, 0.0)
+    density = (hazards * other_hazards * none_above * steps).sum(axis=0)
+
+    # Stores cannot use the chain's errors, and they find only a part of their own differences.
+    scale = _LOGISTIC_SCALE * np.sqrt(_EXPLOITED_SPREAD_SHARE * spread + constants.CELL_VARIANCE)
+    above, none_above = _compare_offers(levels, log_revenue, scale, presence)
+    best_revenue = ((1 - none_above) * steps).sum(axis=0) + lowest * (1 - none_above[0]) + 1e-30
+    shortfall = ((1 - none_above / (1 - presence * above)) * (1 - above) * steps).sum(axis=0)
+    shortfall += np.maximum(lowest - revenue, 0.0) * (1 - none_above[0])
+    regret = eligible_shares * (shortfall + constants.MIN_COST_SHARE * best_revenue)
+    return RevenueSummary(checkouts_per_s[:, None], best_revenue, revenue, regret, density / best_revenue)
+
+
+def _create_levels(log_revenue: FloatArray, presence: FloatArray, scale: float) -> FloatArray:
+    """Return log revenues by level and segment. They start below about three offers of a checkout."""
+    order = np.argsort(-np.where(presence > 0, log_revenue, -np.inf), axis=1)
+    ranked, counts = np.take_along_axis(log_revenue, order, 1), np.take_along_axis(presence, order, 1).cumsum(axis=1)
+    lowest = np.take_along_axis(ranked, (counts < np.minimum(2.99, counts[:, -1:])).sum(axis=1, keepdims=True), 1)
+    highest = ranked[:, :1]
+    return np.linspace(np.maximum(lowest - 2 * scale, highest - 3), highest + 5 * scale, _LEVEL_COUNT)
+
+
+def _compare_offers(
+    levels: FloatArray, log_revenue: FloatArray, scale: FloatArray, presence: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the probabilities that each offer exceeds each level, and that no present offer does."""
+    above = np.minimum(0.5 + 0.5 * np.tanh((log_revenue - levels) / scale / 2), 1 - 1e-9)
+    return above, (1 - presence * above).prod(axis=2, keepdims=True)

@@ -1,0 +1,66 @@
+"""Rounds, the competition between offers, and the bound on what shared decisions may cost."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fedbandit.learning import constants
+from fedbandit.learning.demand import rounds
+from fedbandit.learning.demand.revenue import summarize_revenue
+from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.view.demand import get_round_slot_id
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning.samples import START_S, draw_panel_evidence
+
+NUMBERS = np.array([3, 5])
+
+
+def request_round(previous, now_s, offer_start_s=0.0, probability=0.5):
+    schedule = rounds.advance_rounds(previous, NUMBERS, now_s, DAY_S, offer_start_s)
+    return schedule, schedule.record_request(probability, probability * np.array([200.0, 100.0]))
+
+
+def test_round_keeps_its_slot_and_its_highest_request_until_half_of_its_evidence_is_due():
+    _, history = request_round((), START_S)
+    for hour, probability in ((1, 0.7), (20, 0.1)):
+        schedule, history = request_round(history, START_S + hour * HOUR_S, probability=probability)
+        assert schedule.current_round.start_s == START_S and not schedule.pending_counts.any()
+    schedule, _ = request_round(history, START_S + DAY_S)
+    assert schedule.current_round.start_s == START_S + DAY_S
+    assert schedule.pending_counts == pytest.approx([70, 35])
+    assert not request_round(history, START_S + constants.WAIT_SPREAD * DAY_S)[0].pending_counts.any()
+
+
+def test_new_offers_start_a_round_with_another_slot_and_the_last_one_is_in_flight():
+    _, history = request_round((), START_S)
+    schedule, history = request_round(history, START_S + 60, offer_start_s=START_S + 300)
+    assert schedule.current_round.start_s == START_S + 300
+    assert schedule.pending_counts == pytest.approx([100, 50])
+    assert len({get_round_slot_id(each.start_s, each.slot_exponent) for each in history}) == 2
+
+
+def estimate_chain(rates, store_count, reporting_count, run_length, store_sd):
+    rng = np.random.default_rng(0)
+    table, chain = draw_panel_evidence(rates, rng, store_count, reporting_count, 4, run_length, store_sd)
+    return estimate_models(table, chain, None)
+
+
+@pytest.mark.parametrize("eligible_share", [1.0, 0.2])
+def test_best_revenue_and_regret_agree_with_sampled_checkouts(eligible_share):
+    rates = np.geomspace(0.02, 0.2, 12)
+    fit = estimate_chain(rates, 3000, 1000, 600, 0.02).fit
+    fit = replace(fit, eligibility=fit.eligibility._replace(shares=np.full((1, 12), eligible_share)))
+    summary = summarize_revenue(fit, np.log(rates)[None], np.ones((1, 12)), np.ones(1))
+    best = ((np.random.default_rng(0).random((20_000, 12)) < eligible_share) * rates).max(axis=1)
+    regret = np.maximum(best[:, None] - rates, 0).mean(axis=0) + constants.MIN_COST_SHARE * best.mean()
+    assert summary.best_revenue[0, 0] == pytest.approx(best.mean(), rel=0.03)
+    assert summary.regret[0] == pytest.approx(eligible_share * regret, rel=0.1)
+    # The seventh-best offer is on the margin only if the better ones are often ineligible.
+    assert (summary.margin_density[0, 5] > 0.1 * summary.margin_density.max()) == (eligible_share < 1)
+
+
+def test_survey_ends_when_shared_decisions_have_cost_more_than_the_chain_saves():
+    rates = np.geomspace(0.05, 0.3, 4)
+    surveys = [estimate_chain(rates, 300, count, 60, 0.3).request.demands[1] for count in (15, 300)]
+    assert surveys[0].panel_probability > surveys[1].panel_probability == 0
