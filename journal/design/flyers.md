@@ -57,7 +57,8 @@ Ratios of a decision plus its outcome, in alternating blocks of 1,000 on a busy 
 | Sorted pairs | 2.01 | 1.20 |
 | Also no check for new levels once a pair beats their bound | 1.81, 1.86 | 1.12 |
 
-Checking the 40 entries takes 1.7 µs of that. At a redemption rate of 25%, the first two rows have 2.5 at 60 offers, because each redemption moves the offer's pairs.
+The last row gave 1.97 to 2.01 when it was measured again, after other changes to the learner and under more load. With a customer key, or
+with 50 customers instead of 1,000, it then gave 1.81 to 1.88. Checking the 40 entries takes 1.7 µs. At a redemption rate of 25%, the first two rows have 2.5 to 2.6 at 60 offers, because each redemption moves the offer's pairs.
 
 ## Wrong guesses
 
@@ -70,5 +71,6 @@ Checking the 40 entries takes 1.7 µs of that. At a redemption rate of 25%, the 
 
 ## Left
 
+- With 250,000 stores and the most tags, checking or applying a change of tags takes 0.4 to 0.5 s of the core (`python -m benchmarks.command_limits`).
 - Trust uses an offer's present share for all of its rows, and does not check that a row's store has the tag.
 - The demand for evidence does not know the shares.

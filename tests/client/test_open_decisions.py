@@ -12,23 +12,24 @@ from fedbandit.client.decisions.open_decisions import RETENTION_S, OpenDecisions
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.learning.view.delay import get_delay_bins
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.limits import NO_MATCH_LEVEL
 
 WINDOWS_S = {"apple": 0.0, "bread": 30.0, "cheese": 3 * DAY_S, "dates": 100 * DAY_S}
 
 
 class CountingLearner:
     def __init__(self, counts):
-        self.counts, self.ranking = Counter(counts), self
+        self.counts = Counter(counts)
 
-    def add_decision(self, offer_id):
-        self.counts[f"{offer_id} decisions"] += 1
+    def add_decision(self, offer_id, level):
+        self.counts[f"{offer_id} decisions at level {level}"] += 1
 
-    def add_checkout(self, offer_id):
+    def add_checkout(self, offer_id, level):
         if offer_id is not None:
-            self.add_decision(offer_id)
+            self.add_decision(offer_id, level)
 
-    def add_redemption(self, offer_id, decision_s, delay_bin):
-        self.counts[f"{offer_id} redemptions of {round(decision_s)} s in bin {delay_bin}"] += 1
+    def add_redemption(self, offer_id, decision_s, delay_bin, level):
+        self.counts[f"{offer_id} redemptions of {round(decision_s)} s in bin {delay_bin} at level {level}"] += 1
 
 
 class Process:
@@ -42,8 +43,9 @@ class Process:
         self.now_s = 0.0
         self.decisions = OpenDecisions(self.learner, self.offer_codes, WINDOWS_S, saved, "0123456789")
 
-    def add_checkout(self, offer_id, now_s):
-        return self.decisions.add_checkout(offer_id, now_s, self.max_window_s)
+    def add_checkout(self, offer_id, now_s, level=NO_MATCH_LEVEL):
+        levels = None if level == NO_MATCH_LEVEL else {offer_id: level}
+        return self.decisions.add_checkout(offer_id, now_s, self.max_window_s, levels)
 
     def save_state(self, now_s, is_learner_due):
         if is_learner_due:
@@ -68,16 +70,17 @@ def test_learner_takes_each_decision_and_outcome_once(offer_count, actions):
     process.save_state(now_s, True)
     offers, outcomes, saved_history = {}, {}, ({}, {})
     for action, number in actions:
-        offer_id, process.now_s = offer_ids[number % offer_count], now_s
+        offer_id, level, process.now_s = offer_ids[number % offer_count], number % (NO_MATCH_LEVEL + 1), now_s
         if action in ("serve", "serve many"):
             process.add_checkout(None, now_s)
             offers |= {
-                process.add_checkout(offer_id, now_s): (offer_id, now_s) for _ in range(1 if action == "serve" else 150)
+                process.add_checkout(offer_id, now_s, level): (offer_id, now_s, level)
+                for _ in range(1 if action == "serve" else 150)
             }
         elif action == "import":
-            decision = OfflineDecision("terminal", number % DECISIONS_PER_PREFIX, offer_id)
+            decision = OfflineDecision("terminal", number % DECISIONS_PER_PREFIX, offer_id, level)
             decision_id = process.decisions.import_decision(decision, now_s, process.max_window_s)
-            offers.setdefault(decision_id, (offer_id, now_s))
+            offers.setdefault(decision_id, (offer_id, now_s, level))
         elif action == "report" and offers:
             decision_id, redeemed = list(offers)[-1 - number % len(offers)], number % 3 > 0
             expected = OutcomeResult.DUPLICATE if decision_id in outcomes else OutcomeResult.RECORDED
@@ -92,11 +95,11 @@ def test_learner_takes_each_decision_and_outcome_once(offer_count, actions):
             process, (offers, outcomes) = Process(process.saved, offer_ids), map(dict, saved_history)
     process.save_state(now_s + process.max_window_s + RETENTION_S + 2, True)
     expected = CountingLearner({})
-    for decision_id, (offer_id, decision_s) in offers.items():
-        expected.add_decision(offer_id)
+    for decision_id, (offer_id, decision_s, level) in offers.items():
+        expected.add_decision(offer_id, level)
         redeemed, report_s = outcomes.get(decision_id, (False, 0.0))
         if redeemed:
-            expected.add_redemption(offer_id, decision_s, get_delay_bins(report_s - decision_s))
+            expected.add_redemption(offer_id, decision_s, get_delay_bins(report_s - decision_s), level)
     assert process.learner.counts == expected.counts
 
 
