@@ -7,13 +7,16 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedbandit.admin.change_parts import split_change
 from fedbandit.admin.client import AdminClient
-from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME
+from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.admin.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.admin.schema import ChainStatus
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
 from fedbandit.coordinator.restore.settings import SETTINGS_PATH
+from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import FedbanditError, InputError
 from fedbandit.protocol.refusals import RefusalCode, RefusedError
 
@@ -23,9 +26,13 @@ MAX_ATTEMPT_COUNT = 100
 
 
 class AdminSession:
-    def __init__(self, config_path: Path) -> None:
+    def __init__(self, config_path: Path, credentials: AdminConfig | None = None) -> None:
+        """The token and the user of `credentials` replace those in `config_path`."""
+        config = load_toml(config_path, AdminConfig)
+        if credentials is not None:
+            config = replace(config, token=credentials.token, user=credentials.user)
         self.config_path = config_path
-        self.client = AdminClient.open(config_path)
+        self.client = AdminClient(config)
         self.tokens = TokenRecords(config_path.with_name(TOKENS_FILE_NAME))
         self.changes = ChangeRecords(config_path.with_name(CHANGES_FILE_NAME))
         self.stores_directory = config_path.parent / STORES_DIRECTORY_NAME

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import click
 
-from fedbandit.admin.enrolment import ADMIN_FILE_NAME
+from fedbandit.admin.enrolment import ADMIN_FILE_NAME, AdminConfig
 from fedbandit.admin.session import AdminSession
+from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import MAX_ID_LENGTH
 
 CONFIG_VARIABLE = "FEDBANDIT_ADMIN_CONFIG"
@@ -16,11 +17,29 @@ def _open_session(context: click.Context, _parameter: click.Parameter, path: Pat
     return AdminSession(find_admin_config(path))
 
 
-def _open_deployment_session(context: click.Context, parameter: click.Parameter, path: Path) -> AdminSession:
+def _open_admin_token_session(context: click.Context, parameter: click.Parameter, path: Path) -> AdminSession:
     session = _open_session(context, parameter, path)
     if (user := session.client.config.user) is not None:
         raise click.BadParameter(f"{path} is the file of user {user!r}, and this needs the deployment's admin.toml")
     return session
+
+
+def _open_deployment_session(context: click.Context, _parameter: click.Parameter, path: Path) -> AdminSession:
+    path = find_admin_config(path)
+    return AdminSession(find_deployment_config(path), credentials=load_toml(path, AdminConfig))
+
+
+def find_deployment_config(path: Path) -> Path:
+    """Return `path`, or for a user's file the working directory's admin.toml.
+
+    A user's file has the addresses and the privacy settings of the day on which it was written, and no keys beside it.
+    """
+    if (user := load_toml(path, AdminConfig).user) is None:
+        return path
+    deployment_path = Path(ADMIN_FILE_NAME)
+    if not deployment_path.is_file() or load_toml(deployment_path, AdminConfig).user is not None:
+        raise click.BadParameter(f"{path} is the file of user {user!r}, so run this in the deployment directory")
+    return deployment_path
 
 
 def find_admin_config(path: Path) -> Path:
@@ -50,4 +69,6 @@ create_config_option = functools.partial(
 )
 session_option = create_config_option("session", callback=_open_session)
 deployment_session_option = create_config_option("session", callback=_open_deployment_session)
+"""For a command that reads or writes the files of the deployment directory."""
+admin_token_session_option = create_config_option("session", callback=_open_admin_token_session)
 dry_run_option = click.option("--dry-run", "is_dry_run", is_flag=True, help="Show the changes without applying them.")

@@ -12,7 +12,7 @@ from fedbandit.admin.health import wait_for_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import LINK_FILE_NAME, create_aggregator_deployment
 from fedbandit.aggregator.service import create_aggregator
-from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.admin_options import deployment_session_option
 from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.replica_health import exit_if_degraded, print_replicas, wait_option
 from fedbandit.cli.replica_options import add_replica_options, choose_replica_count
@@ -78,7 +78,7 @@ def print_status(link_path: Path, timeout_s: float, json_path: Path | None) -> N
 @command.command("connect")
 @click.argument("link_path", metavar="LINK.toml", type=click.Path(path_type=Path))
 @click.option("--replace", "is_forced", is_flag=True, help="Abandon an aggregator that stores have used, for good.")
-@session_option
+@deployment_session_option
 def connect_chain(link_path: Path, is_forced: bool, session: AdminSession) -> None:
     """Connect an existing chain to an aggregator. Stores that are enrolled from now on use distributed privacy.
 

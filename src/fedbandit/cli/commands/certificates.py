@@ -12,7 +12,12 @@ from fedbandit.admin.enrolment import ADMIN_FILE_NAME
 from fedbandit.admin.operator_records import TOKENS_FILE_NAME
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import LINK_FILE_NAME
-from fedbandit.cli.admin_options import create_config_option, find_admin_config, session_option
+from fedbandit.cli.admin_options import (
+    create_config_option,
+    deployment_session_option,
+    find_admin_config,
+    find_deployment_config,
+)
 from fedbandit.cli.replica_options import check_public_names, parse_host
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
@@ -32,7 +37,7 @@ class _Service(NamedTuple):
 def _open_service(context: click.Context, _parameter: click.Parameter, path: Path) -> _Service:
     """Open the directory of a chain or of an aggregator, and lock it until the command ends."""
     link_path = _find_aggregator_link(path)
-    path = link_path or find_admin_config(path)
+    path = link_path or find_deployment_config(find_admin_config(path))
     context.find_root().with_resource(lock_directory(path.parent))
     if link_path is None:
         advice = (
@@ -80,7 +85,7 @@ def renew_certificates(service: _Service) -> None:
 
 @command.command("set-public-names")
 @click.argument("names", metavar="[NAME]...", nargs=-1, type=parse_host, callback=check_public_names)
-@session_option
+@deployment_session_option
 def set_public_names(names: tuple[str, ...], session: AdminSession) -> None:
     """Issue certificates that also have these names or IP addresses, such as a load balancer's.
 

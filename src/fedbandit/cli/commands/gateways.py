@@ -8,7 +8,7 @@ from fedbandit.admin import gateways
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.health import combine_gateways, probe_replicas
 from fedbandit.admin.session import AdminSession
-from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.admin_options import deployment_session_option, session_option
 from fedbandit.cli.gateway_health import print_gateways
 from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.replica_options import parse_host
@@ -34,7 +34,7 @@ def command() -> None:
     type=click.IntRange(1, 65_535),
     help="Where a replica that has no gateway_port yet accepts gateways.  [default: its HTTPS port plus 100]",
 )
-@session_option
+@deployment_session_option
 def add_gateway(name: str, host: str, port: int, link_port: int | None, session: AdminSession) -> None:
     """Register the gateway NAME, and write the directory to copy to its machine."""
     directory = DeploymentDirectory(session.config_path)
@@ -64,7 +64,7 @@ def add_gateway(name: str, host: str, port: int, link_port: int | None, session:
 
 @command.command("remove")
 @click.argument("name")
-@session_option
+@deployment_session_option
 def remove_gateway(name: str, session: AdminSession) -> None:
     """Revoke the gateway's token, and delete its directory here. Stop the gateway first, so that it drains."""
     directory = DeploymentDirectory(session.config_path)

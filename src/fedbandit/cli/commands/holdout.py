@@ -10,7 +10,12 @@ from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.holdout.assignment import FILE_NAME, Assignment, draw_blocks, load_assignment, save_assignment
 from fedbandit.admin.holdout.comparison import compare_groups
 from fedbandit.admin.session import AdminSession
-from fedbandit.cli.admin_options import create_config_option, parse_argument_id, session_option
+from fedbandit.cli.admin_options import (
+    create_config_option,
+    deployment_session_option,
+    find_deployment_config,
+    parse_argument_id,
+)
 from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.admin.formatting import format_gain, format_minute, format_value
@@ -37,7 +42,7 @@ def command() -> None:
     type=parse_argument_id,
     help="The holdout serves this offer, or one of several at random.  [default: any offer at random]",
 )
-@session_option
+@deployment_session_option
 @encoding_option
 @decimal_mark_option
 def start_holdout(
@@ -83,7 +88,7 @@ def start_holdout(
 
 
 @command.command("stop")
-@session_option
+@deployment_session_option
 def stop_holdout(session: AdminSession) -> None:
     """Let every store learn again. The draw stays in holdout.json for `compare`."""
     click.get_current_context().with_resource(lock_directory(session.config_path.parent))
@@ -114,6 +119,8 @@ def compare_holdout(
     Columns: store_id, checkouts, and the value of the redeemed coupons that the store printed, all for one period
     within the holdout's.
     """
+    if draw_path is None and config_path.is_file():
+        config_path = find_deployment_config(config_path)
     assignment = load_assignment(draw_path or (config_path if config_path.is_dir() else config_path.parent) / FILE_NAME)
     totals = read_store_totals(csv_path, CsvOptions(encoding, decimal_mark), has_value=True)
     store_ids = {store_id for block in assignment.blocks for store_id in block.holdout_ids + block.learning_ids}

@@ -11,7 +11,7 @@ from fedbandit.admin.chain_budget import BudgetUpdate
 from fedbandit.admin.enrolment import convert_to_budget
 from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_urls import check_store_url
-from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
+from fedbandit.cli.admin_options import deployment_session_option, dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.cli.profile_warnings import warn_about_time_zones, warn_about_unused_tags
@@ -42,7 +42,7 @@ def command() -> None:
 
 @command.command("import")
 @click.argument("csv_path", metavar="FILE.csv", type=INPUT_FILE)
-@session_option
+@deployment_session_option
 @dry_run_option
 @json_option
 @encoding_option
@@ -116,7 +116,7 @@ def list_stores(session: AdminSession, condition: str | None, outdated: bool, ou
 @command.command("write-configs")
 @_store_ids_argument
 @click.option("--url", "urls", multiple=True, help="Use this URL instead of the replicas'. Repeat it for each.")
-@session_option
+@deployment_session_option
 def write_configs(store_ids: tuple[str, ...], urls: tuple[str, ...], session: AdminSession) -> None:
     """Write store.toml again, by default for every store.
 
@@ -131,7 +131,7 @@ def write_configs(store_ids: tuple[str, ...], urls: tuple[str, ...], session: Ad
 @command.command("set-privacy")
 @click.argument("mode", type=click.Choice(["local", "distributed"]))
 @_store_ids_argument
-@session_option
+@deployment_session_option
 def set_privacy(mode: str, store_ids: tuple[str, ...], session: AdminSession) -> None:
     """Write store.toml with another privacy mode, by default for every store. Tokens and budgets stay."""
     aggregator_key = session.client.config.privacy.aggregator_key if mode == "distributed" else None
@@ -148,7 +148,7 @@ def set_privacy(mode: str, store_ids: tuple[str, ...], session: AdminSession) ->
 @click.option("--epsilon", type=float, help="The budget per customer and period.")
 @click.option("--renew-every-days", type=float, help="The length of a period, or 0 for no renewal.")
 @click.option("--max-increments", "max_increment_count", type=click.IntRange(1, 2**31 - 1), help="Per period.")
-@session_option
+@deployment_session_option
 def set_budget(
     store_ids: tuple[str, ...],
     epsilon: float | None,
@@ -198,7 +198,7 @@ def confirm_new_stores(store_ids: tuple[str, ...], confirms_all: bool, session: 
 
 @command.command("rotate-token")
 @_store_id_argument
-@session_option
+@deployment_session_option
 def rotate_token(store_id: str, session: AdminSession) -> None:
     """Replace a store's token, or issue one to a revoked store. The old token stops working at once."""
     path = stores.rotate_token(session, store_id)
@@ -206,7 +206,7 @@ def rotate_token(store_id: str, session: AdminSession) -> None:
 
 
 @command.command("rotate-tokens")
-@session_option
+@deployment_session_option
 def rotate_tokens(session: AdminSession) -> None:
     """Issue new tokens to all stores. A store's old token works until it first uses the new one.
 

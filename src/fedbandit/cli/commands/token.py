@@ -6,7 +6,7 @@ import msgspec
 from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.admin.session import AdminSession
-from fedbandit.cli.admin_options import deployment_session_option
+from fedbandit.cli.admin_options import admin_token_session_option
 from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.operator_changes.changes import SetAdminToken
 from fedbandit.protocol.codec import load_toml
@@ -21,28 +21,28 @@ def command() -> None:
 
 
 @command.command("admin")
-@deployment_session_option
+@admin_token_session_option
 def print_admin_token(session: AdminSession) -> None:
     """Print the admin token."""
     click.echo(session.client.config.token)
 
 
 @command.command("metrics")
-@deployment_session_option
+@admin_token_session_option
 def print_metrics_token(session: AdminSession) -> None:
     """Print the token for Prometheus. It opens only /metrics."""
     click.echo(derive_token(hash_token(session.client.config.token), "metrics"))
 
 
 @command.command("viewer")
-@deployment_session_option
+@admin_token_session_option
 def print_viewer_token(session: AdminSession) -> None:
     """Print the dashboard's password. It can change nothing."""
     click.echo(derive_token(hash_token(session.client.config.token), "viewer"))
 
 
 @command.command("rotate")
-@deployment_session_option
+@admin_token_session_option
 def rotate_admin_token(session: AdminSession) -> None:
     """Replace the admin token in the cluster and in admin.toml. The metrics and viewer tokens change with it.
 
