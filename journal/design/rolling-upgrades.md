@@ -18,6 +18,7 @@ because a replica can go back between any check and the commit; one that cannot 
 - Override `get_min_cluster_version` for a new change, or for a new field that is set. Log any other new command only at that version.
 - Append new fields with a default, in structs with `omit_defaults`, so that they are not encoded before the finalization.
 - Leave new fields of the state at their defaults until then. The previous release drops them when it reads a snapshot.
+- Put no new value into an enumerated field of an admin reply until then: the operator still runs the previous command line.
 
 `tests/admin/next_build.py` is such a release.
 
@@ -38,6 +39,16 @@ because a replica can go back between any check and the commit; one that cannot 
 | How the genesis is built | Replay the log; or put the snapshot and the later entries into it | The second. It needs no state machine, and takes a copy's time |
 | Who may begin the log | A forced genesis with empty partners; or three founders as after `init` | Founders. A forced genesis blocks for good if its partner crashes before its first write. The price is that the new replicas need their `data` directory |
 | A start with three members and an embedded log | Serve from it until the others answer; or wait | Wait. It can be an old copy of the disk, from before the growth |
+
+An independent tester (a model) found three gaps, each now with a test in `tests/admin/test_growth.py`:
+
+- A single replica compares its log with `settings.backup`, and one with three members did not. A rolled-back disk therefore
+  became the genesis, and a pause and a revocation were lost without a message. Checking after the start would be too late,
+  because the other two would serve. The check now precedes the conversion.
+- A mistyped host had no way back: `replicas replace` removes the founder's marker, a second `replicas add` grows to five, and
+  the previous `replica.toml` is overwritten. Keeping the marker in `replace` would give every later replacement one, so
+  `replicas cancel-growth` undoes the step instead.
+- A replica on a loopback address could convert its log for members that cannot reach it.
 
 The running replica keeps serving until both others answer with their markers, so the order of the operator's steps does not matter.
 Its log always has the epoch 1, which the new replicas can know without asking. The state keeps its own epoch.

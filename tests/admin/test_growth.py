@@ -7,7 +7,8 @@ import time
 import pytest
 
 from fedbandit.server.deployment import find_free_ports
-from tests.admin.harness import list_ledgers, run_chain, run_load, upload_evidence, wait_for_progress
+from fedbandit.server.local_cluster import ClusterError
+from tests.admin.harness import Chain, list_ledgers, run_chain, run_load, upload_evidence, wait_for_progress
 from tests.waiting import wait_until
 
 
@@ -60,6 +61,65 @@ def test_previous_configuration_works_while_a_new_replica_lacks_its_data_directo
         path.write_text(previous)
         chain.cluster.start_replica(0)
         upload_evidence(chain, "001")
+
+
+def test_rolled_back_disk_cannot_begin_the_replicated_log(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        cluster, data_directory = chain.cluster, chain.directory / "replica-1/data"
+        cluster.pause_replica(0)
+        shutil.copytree(data_directory, tmp_path / "old-disk")
+        cluster.resume_replica(0)
+        chain.run_command("offers", "pause", "bread")
+        add_replicas(chain)
+        cluster.kill_replica(0)
+        shutil.rmtree(data_directory)
+        shutil.move(tmp_path / "old-disk", data_directory)
+        for index in range(3):
+            cluster.start_replica(index)
+        with pytest.raises(ClusterError, match=r"data_directory is an old copy.*force-start"):
+            cluster.wait_until_ready([0])
+        for index in range(3):
+            cluster.kill_replica(index)
+        changes_path = chain.write_file("empty.sqlite", "")
+        chain.run_command("replicas", "force-start", cluster.config_paths[0], "--changes", changes_path)
+        for index in range(3):
+            cluster.start_replica(index)
+        chain.run_command("status", "--wait", 120)
+        assert "paused" in chain.run_command("offers", "list")
+
+
+def test_growth_to_wrong_hosts_is_cancelled_and_repeated_but_a_finished_one_is_not(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        path = chain.cluster.config_paths[0]
+        previous_text, previous_admin_config = path.read_text(), chain.admin.config
+        assert "no growth" in chain.run_command("replicas", "cancel-growth", exit_code=1)
+        for hosts in (("127.0.0.2", "127.0.0.3"), ("127.0.0.4", "127.0.0.5")):
+            chain.run_command("replicas", "add", *(f"--host={host}" for host in hosts), "--port", find_free_ports(3))
+        chain.run_command("replicas", "cancel-growth")
+        assert (path.read_text(), chain.admin.config) == (previous_text, previous_admin_config)
+        chain.run_command("status")
+
+        add_replicas(chain)
+        shutil.copytree(chain.directory, operator_directory := tmp_path / "operator")
+        for index in (1, 2):
+            chain.cluster.start_replica(index)
+        chain.run_command("status", "--wait", 120)
+        assert "no growth" in chain.run_command("replicas", "cancel-growth", exit_code=1)
+        assert "has grown" in chain.run_command(
+            "replicas", "cancel-growth", "--config", operator_directory, exit_code=1
+        )
+
+        chain.cluster.kill_replica(0)
+        path.write_text(previous_text)
+        chain.cluster.start_replica(0)
+        with pytest.raises(ClusterError, match="holds a replicated log"):
+            chain.cluster.wait_until_ready([0])
+
+
+def test_replica_on_a_loopback_address_does_not_grow_to_other_machines(tmp_path):
+    chain = Chain(tmp_path / "chain", 1)
+    output = chain.run_command("replicas", "add", "--host=b.test", "--host=c.test", exit_code=1)
+    assert "b.test cannot reach" in output and not (chain.directory / "replica-2").exists()
 
 
 @pytest.mark.slow

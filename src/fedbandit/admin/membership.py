@@ -1,5 +1,6 @@
 """Changes the list of replicas in the deployment directory. Running replicas read it from their files."""
 
+import shutil
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -7,8 +8,11 @@ import msgspec
 from msgspec.structs import replace
 
 from fedbandit.admin.authority import Authority
+from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
 from fedbandit.admin.gateways import assign_gateway_ports, update_replica_addresses
+from fedbandit.admin.health import probe_replicas
+from fedbandit.client.agent.api import is_loopback_host
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.configuration import ALL_INTERFACES, Member, choose_listen_address
@@ -44,6 +48,11 @@ def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int
             raise size_error
         template = next(iter(configs.values()))
         for path, host in zip(new_paths, hosts, strict=True):
+            if is_loopback_host(template.host) and not is_loopback_host(host):
+                raise InputError(
+                    f"{host} cannot reach {template.name} at {template.host}; first set `host` and `listen_address` "
+                    "in its replica.toml, run `fedbandit certificates renew`, and restart it"
+                )
             member_port = _choose_port(configs, host, port, template.port)
             configs[path] = _relocate_config(template, path.parent.name, host, member_port)
         if existing.keys() == configs.keys():  # All may be running, so their addresses and settings stay.
@@ -55,6 +64,29 @@ def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int
             prepare_founder(DataDirectory(path.parent / "data"), template.replication.cluster_id)
         _write_configs(directory, joined, new_paths)
     return new_paths
+
+
+def cancel_growth(directory: DeploymentDirectory, client: AdminClient) -> Path:
+    """Return to the single replica, unless its log is replicated already. Return its configuration path."""
+    with lock_directory(directory.path):
+        (path, config), *added = directory.read_replica_configs().items()
+        first, *others = (DataDirectory(each.parent / "data") for each, _ in [(path, config), *added])
+        was_single = first.sqlite_directory.exists() or any(each.read_marker() for each in others)
+        if not (added and was_single) or any(each.has_replicated_log for each in (first, *others)):
+            raise InputError("no growth from one replica is under way")
+        for report in probe_replicas(client):
+            if report.status is not None and report.status.is_replicated:
+                raise InputError(f"the cluster has grown already: {report.url} holds the replicated log")
+        for added_path, _ in added:
+            with DataDirectory(added_path.parent / "data").lock():  # It fails while that replica runs here.
+                pass
+        joined = _join_members({path: config})
+        write_atomically(path, msgspec.toml.encode(joined[path]))
+        directory.update_admin_config(replica_urls=(config.url,))
+        for added_path, _ in reversed(added):
+            shutil.rmtree(added_path.parent)
+        update_replica_addresses(directory)
+    return path
 
 
 def _repeats_first_growth(configs: Sequence[ReplicaConfig], hosts: Sequence[str], port: int | None) -> bool:

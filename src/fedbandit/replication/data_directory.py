@@ -173,6 +173,10 @@ class DataDirectory:
             sync_directory(self.path)
             shutil.rmtree(discarded_directory)
 
+    @property
+    def has_replicated_log(self) -> bool:
+        return self.etcd_directory.exists() or self._genesis_path.exists()
+
     def list_log_paths(self) -> list[Path]:
         log_paths = (self._marker_path, self._genesis_path, self.etcd_directory, self.sqlite_directory)
         other_paths = (self.replaced_directory, self._etcd_version_path, *self._identity_paths)

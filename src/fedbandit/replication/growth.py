@@ -3,16 +3,17 @@
 Invariant: the embedded log and the replicated one never both accept records. A process that starts with several
 members never serves from the embedded log, and one atomic step replaces that log by a genesis with all of its entries.
 The start rules then treat the three like a new cluster, and so an old copy of the embedded log like any old disk.
+An embedded log that is known to lack records never becomes the genesis.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import closing
 
 import msgspec
 
-from fedbandit.protocol.errors import FedbanditError
+from fedbandit.protocol.errors import FedbanditError, StorageError
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
 from fedbandit.replication.etcd.versions import read_etcd_version
@@ -27,6 +28,9 @@ logger = logging.getLogger(__name__)
 LOG_EPOCH = 1
 """Of the replicated log. The state keeps its own epoch, so that no store sees a restore."""
 POLL_INTERVAL_S = 0.5
+
+LoadWitness = Callable[[], Awaitable[tuple[int, int] | None]]
+"""Returns an epoch and a position that the replica has applied, from a file outside its data directory."""
 
 
 class RestartRequiredError(Exception):
@@ -52,8 +56,8 @@ async def watch_members(
 
 async def wait_for_founders(
     configuration: ReplicationConfiguration, load_members: Callable[[], tuple[Member, ...]]
-) -> None:
-    """Return once a replicated log can start. Until then, the previous configuration can be put back."""
+) -> bool:
+    """Wait until a replicated log can start, and return whether it has. Until then, the growth can be cancelled."""
     last_reason = ""
     while True:
         try:
@@ -66,10 +70,22 @@ async def wait_for_founders(
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def convert_log(configuration: ReplicationConfiguration, directory: DataDirectory) -> None:
-    """Replace the embedded log, which moves to `superseded-*`. The caller has locked `directory`."""
+async def convert_log(
+    configuration: ReplicationConfiguration, directory: DataDirectory, load_witness: LoadWitness | None
+) -> None:
+    """Wait for the other members, and move the embedded log to `superseded-*`. The caller has locked `directory`."""
+    has_begun = await wait_for_founders(configuration, lambda: configuration.members)
     async with open_sqlite_log(directory.sqlite_directory) as log:
         items = await read_until(log.follow(), await log.read_commit_position())
+    identity, witness = directory.read_identity(configuration.cluster_id), load_witness and await load_witness()
+    if witness and witness[0] >= (identity.epoch if identity else 0) and witness[1] > items[-1].position:
+        if has_begun:
+            return directory.archive_log()
+        raise StorageError(
+            f"data_directory is an old copy: its log ends at position {items[-1].position}, and this replica has "
+            f"applied position {witness[1]}; put the current one back, or stop all replicas and force a start here "
+            "(`fedbandit replicas force-start`), so that the stores resend their increments"
+        )
     with directory.replace_log() as staged:
         staged.write_genesis(encode_continuation(items), BootstrapMarker(is_forced=False))
         staged.write_identity(Identity(cluster_id=configuration.cluster_id, epoch=LOG_EPOCH))
@@ -78,15 +94,15 @@ async def convert_log(configuration: ReplicationConfiguration, directory: DataDi
     )
 
 
-async def _check_founders(configuration: ReplicationConfiguration) -> None:
-    """Raise unless every other member is ready to begin the log, or one of them has begun it."""
+async def _check_founders(configuration: ReplicationConfiguration) -> bool:
+    """Return whether another member has begun the log. If none has, raise unless all are ready to begin it."""
     await asyncio.to_thread(read_etcd_version, find_etcd(configuration.etcd_path))
     peers = [member for member in configuration.members if member.name != configuration.name]
     with closing(ControlTransport(configuration)) as transport:
         requests = (transport.send(peer, LOG_EPOCH, GetReport(), configuration.probe_timeout_s) for peer in peers)
         replies = await asyncio.gather(*requests, return_exceptions=True)
     if any(isinstance(each, Report) and (each.is_running or (each.raft_state and not each.marker)) for each in replies):
-        return
+        return True
     for peer, reply in zip(peers, replies, strict=True):
         if not isinstance(reply, Report):
             raise LogUnavailableError(f"{reply}; start it")
@@ -95,4 +111,8 @@ async def _check_founders(configuration: ReplicationConfiguration) -> None:
         if reply.member_names != {member.name for member in configuration.members}:
             raise LogUnavailableError(f"{peer.name} has the members {sorted(reply.member_names)}")
         if reply.marker is None:
-            raise LogUnavailableError(f"{peer.name} lacks the data directory from `fedbandit replicas add`; copy it")
+            raise LogUnavailableError(
+                f"{peer.name} lacks the data directory from `fedbandit replicas add`; copy it, or run "
+                "`fedbandit replicas cancel-growth` and add the replicas again"
+            )
+    return False

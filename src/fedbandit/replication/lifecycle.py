@@ -43,7 +43,9 @@ def initialize_data_directory(
 
 @asynccontextmanager
 async def open_log(
-    configuration: ReplicationConfiguration, load_members: Callable[[], tuple[Member, ...]] | None = None
+    configuration: ReplicationConfiguration,
+    load_members: Callable[[], tuple[Member, ...]] | None = None,
+    load_witness: growth.LoadWitness | None = None,
 ) -> AsyncIterator[Log]:
     """Lock the data directory and yield its log. A replicated log is unavailable until its member has joined.
 
@@ -58,6 +60,11 @@ async def open_log(
                 directory.write_identity(identity)
         if configuration.is_embedded:
             _require_identity(directory, configuration)
+            if directory.has_replicated_log and not directory.sqlite_directory.exists():
+                raise StorageError(
+                    f"data_directory {directory.path} holds a replicated log, and members lists only this replica; "
+                    "put back the replica.toml that lists all"
+                )
             async with open_sqlite_log(directory.sqlite_directory) as embedded_log, AsyncExitStack() as stack:
                 if load_members:
                     tasks = await stack.enter_async_context(asyncio.TaskGroup())
@@ -65,8 +72,7 @@ async def open_log(
                 yield embedded_log
         else:
             if directory.sqlite_directory.exists():
-                await growth.wait_for_founders(configuration, lambda: configuration.members)
-                await growth.convert_log(configuration, directory)
+                await growth.convert_log(configuration, directory, load_witness)
             async with open_supervised_log(configuration, directory, load_members) as replicated_log:
                 yield replicated_log
 

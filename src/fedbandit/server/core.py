@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -48,21 +48,26 @@ class Service(RouteContext, Protocol):
 
 ServiceFactory = Callable[[ReplicaConfig, Log], Service]
 """Runs in a thread, while the log starts."""
+WitnessLoader = Callable[[ReplicaConfig], Awaitable[tuple[int, int] | None]]
+"""See `growth.LoadWitness`."""
 
 
-def run_replica(config_path: Path, create_service: ServiceFactory) -> None:
+def run_replica(config_path: Path, create_service: ServiceFactory, load_witness: WitnessLoader | None = None) -> None:
     """Serve until SIGTERM or SIGINT, drain, and hand over the leadership.
 
     A worker that exits or hangs is restarted; other failures end the replica.
     """
+    run = functools.partial(_run_replica, config_path, create_service, load_witness)
     try:
-        run_until_signal(functools.partial(_run_replica, config_path, create_service))
+        run_until_signal(run)
     except* RestartRequiredError:
         logger.info("the new replicas are ready; restarting with a replicated log")
-        run_until_signal(functools.partial(_run_replica, config_path, create_service))
+        run_until_signal(run)
 
 
-async def _run_replica(config_path: Path, create_service: ServiceFactory, workers: WorkerPool) -> None:
+async def _run_replica(
+    config_path: Path, create_service: ServiceFactory, load_witness: WitnessLoader | None, workers: WorkerPool
+) -> None:
     def load_members() -> tuple[Member, ...]:
         return load_replica_config(config_path).replication.members
 
@@ -70,7 +75,8 @@ async def _run_replica(config_path: Path, create_service: ServiceFactory, worker
     workers.can_drain = not config.replication.is_embedded  # A single replica's stores have nowhere else to go.
     workers.set_gateway_port(config.gateway_port)
     await wait_for_listener(config.listener)
-    async with open_log(config.replication, load_members) as log, asyncio.TaskGroup() as tasks:
+    log_context = open_log(config.replication, load_members, load_witness and functools.partial(load_witness, config))
+    async with log_context as log, asyncio.TaskGroup() as tasks:
         service = await asyncio.to_thread(create_service, config, log)
         reduce_garbage_collection()
         tasks.create_task(service.group_commit.run())

@@ -9,7 +9,7 @@ from fedbandit.admin import membership, recovery
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.admin.session import AdminSession
-from fedbandit.cli.admin_options import session_option
+from fedbandit.cli.admin_options import deployment_session_option
 from fedbandit.cli.recovery_options import add_recovery_options, changes_option, print_recovery, replica_argument
 from fedbandit.cli.replica_options import parse_host
 from fedbandit.server.config import load_replica_config
@@ -36,7 +36,7 @@ def command() -> None:
 @click.argument("name")
 @click.option("--host", type=parse_host, metavar="HOST", help="The new name or IP address.  [default: unchanged]")
 @_port_option
-@session_option
+@deployment_session_option
 def replace_replica(name: str, host: str | None, port: int | None, session: AdminSession) -> None:
     """Prepare the directory of the lost replica NAME for a new machine or disk: new keys and no data."""
     path = membership.replace_replica(DeploymentDirectory(session.config_path), name, host, port)
@@ -55,13 +55,22 @@ def replace_replica(name: str, host: str | None, port: int | None, session: Admi
     help="A new replica's name or IP address. Give two.",
 )
 @_port_option
-@session_option
+@deployment_session_option
 def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession) -> None:
     """Prepare the directories for growing from one replica to three, or from three to five."""
     paths = membership.add_replicas(DeploymentDirectory(session.config_path), hosts, port)
     directories = " and ".join(str(path.parent) for path in paths)
     start_advice = f"Copy {directories} to their hosts, with any `data` directory, and start them."
     _print_steps([_COPY_ADVICE, start_advice, *_list_address_steps(session)])
+
+
+@command.command("cancel-growth")
+@deployment_session_option
+def cancel_growth(session: AdminSession) -> None:
+    """Undo `add` for a single replica that has not grown yet, as after a wrong --host. Stop the new replicas first."""
+    path = membership.cancel_growth(DeploymentDirectory(session.config_path), session.client)
+    steps = [f"Copy {path} to its host, and restart the replica if it does not serve."]
+    _print_steps([*steps, "Delete the new replicas' directories on their hosts.", *_list_address_steps(session)])
 
 
 @command.command("force-start")

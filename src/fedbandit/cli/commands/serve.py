@@ -15,7 +15,13 @@ from fedbandit.server.json_logs import configure_json_logs
 def command(config_path: Path) -> None:
     """Run one replica of the coordinator, until SIGTERM or Ctrl-C."""
     configure_json_logs()
-    run_replica(config_path, _create_service)
+    run_replica(config_path, _create_service, _load_witness)
+
+
+async def _load_witness(config: ReplicaConfig) -> tuple[int, int] | None:
+    from fedbandit.coordinator.restore.settings_mirror import read_mirrored_version
+
+    return await read_mirrored_version(config)
 
 
 def _create_service(config: ReplicaConfig, log: Log) -> Service:

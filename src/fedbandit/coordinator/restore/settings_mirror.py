@@ -120,6 +120,17 @@ async def _call_in_daemon_thread(function: Callable[..., T], *arguments: object)
     return await asyncio.shield(asyncio.wrap_future(future))  # A `Worker` cannot complete a cancelled future.
 
 
+async def read_mirrored_version(config: ReplicaConfig) -> ViewVersion | None:
+    """Return None if the copy is absent or unreadable, which must not keep the replica from starting."""
+    try:
+        async with asyncio.timeout(START_TIMEOUT_S):
+            settings = await _call_in_daemon_thread(read_settings_file, config)
+    except (FedbanditError, OSError) as error:
+        logger.warning("cannot compare the log with settings_path %s: %r", config.settings_path, error)
+        return None
+    return None if settings is None else settings.version
+
+
 class SettingsMirror:
     def __init__(self, group_commit: GroupCommit[CoordinatorMachine], config: ReplicaConfig) -> None:
         self._group_commit = group_commit
