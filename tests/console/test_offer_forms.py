@@ -1,7 +1,9 @@
 """The forms that change offers, as plain HTTP requests to one replica that has a report process."""
 
 import html
+import itertools
 import re
+import zlib
 
 import pytest
 from hypothesis import given
@@ -117,6 +119,36 @@ def test_outdated_page_can_pause_an_edited_offer_but_cannot_undo_a_pause(chain):
     assert chain.client.post(paths.OFFER_STATE, fields | {"resume": "bread"}).status == 409
     assert chain.client.post(paths.OFFER_STATE, open_list() | {"retire": "bread"}).status == 400
     assert find_offer(chain, "bread").is_paused
+
+
+def test_flyer_of_other_offers_does_not_block_a_pause(chain):
+    chain.admin.submit_change(UpsertOffers((Offer("recalled"),)))
+    fields = read_form(chain.client.get(paths.OFFERS), paths.OFFER_STATE)
+    offer_ids = (f"other-{index}" for index in itertools.count())
+    colliding_id = next(each for each in offer_ids if (zlib.crc32(each.encode()) ^ zlib.crc32(b"recalled")) % 1024 == 0)
+    chain.admin.submit_change(UpsertOffers((Offer(colliding_id),)))
+    assert chain.client.post(paths.OFFER_STATE, fields | {"pause": "recalled"}).status == 303
+    assert find_offer(chain, "recalled").is_paused
+
+
+def test_outdated_page_does_not_retire_an_edited_offer(chain):
+    chain.admin.submit_change(UpsertOffers((Offer("kept"),)))
+    fields = read_form(chain.client.get(f"{paths.OFFER}?offer_id=kept"), paths.OFFER_STATE)
+    chain.run_command("offers", "revalue", "kept", "7")
+    assert chain.client.post(paths.OFFER_STATE, fields | {"is_confirmed": "on"}).status == 409
+    assert find_offer(chain, "kept").value == 7
+
+
+def test_repeated_pause_reports_that_the_offer_was_resumed_since(chain):
+    def submit_pause():
+        return chain.client.get(chain.client.post(paths.OFFER_STATE, fields).headers["location"]).text
+
+    chain.admin.submit_change(UpsertOffers((Offer("resumed"),)))
+    fields = read_form(chain.client.get(paths.OFFERS), paths.OFFER_STATE) | {"pause": "resumed"}
+    assert "The change is applied" in submit_pause()
+    chain.run_command("offers", "resume", "resumed")
+    text = submit_pause()
+    assert "The change is applied" not in text and "offer resumed: is_paused true -&gt; false" in text
 
 
 def test_flyer_shows_every_error_and_warning(chain):

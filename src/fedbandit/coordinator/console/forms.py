@@ -35,7 +35,7 @@ def parse_form(request: HttpRequest) -> Form:
 
 def _parse_multipart(content_type: str, body: bytes) -> Form:
     if (line_count := max(body.count(b"\n"), body.count(b"\r"))) > MAX_LINE_COUNT:
-        raise ValueError(f"it has {line_count:,} lines, and the limit is {MAX_LINE_COUNT:,}")
+        raise ValueError(f"it has {line_count:,} lines, and the limit is {MAX_LINE_COUNT:,}; delete the empty rows")
     parser = email.parser.BytesParser(policy=email.policy.HTTP)
     message = parser.parsebytes(b"content-type: %b\r\n\r\n%b" % (content_type.encode(), body))
     parts = message.get_payload()

@@ -8,7 +8,8 @@ from msgspec import Meta
 from fedbandit.coordinator.admin.formatting import get_offer_state
 from fedbandit.coordinator.admin.handlers import parse_query
 from fedbandit.coordinator.admin.store_reports import count_stores
-from fedbandit.coordinator.audit.reports import convert_entry
+from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry, convert_entry, select_entries
+from fedbandit.coordinator.audit.trail import AuditTrail
 from fedbandit.coordinator.console.forms import Form
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.submissions import build_basis_fields, submit_form
@@ -26,7 +27,8 @@ OFFERS_PER_PAGE = 100
 MAX_SHOWN_DIFFERENCE_COUNT = 10
 
 _CONFLICT = Refusal(
-    RefusalCode.CONFLICT, "nothing was changed, because the offer has changed since the page was shown; open it again"
+    RefusalCode.CONFLICT,
+    "nothing was changed, because the offer may have changed since the page was shown; open it again",
 )
 
 
@@ -44,6 +46,8 @@ async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
     if query.applied in state.change_receipts:
         entry = next((each for each in reversed(state.audit_trail) if each.command_id == query.applied), None)
         outdated_count = await count_stores(state, "outdated")
+    shown_entry = entry and convert_entry(entry, max_count=MAX_SHOWN_DIFFERENCE_COUNT)
+    later_entries = await _list_later_entries(state.audit_trail, shown_entry) if shown_entry else []
     state, text, start = context.state, query.search.strip().casefold(), (query.page - 1) * OFFERS_PER_PAGE
     catalogue, time_s = state.catalogue, state.time_ms / 1000
     offers = [each for each in catalogue.offers if text in each.offer_id.casefold() or text in each.name.casefold()]
@@ -55,12 +59,24 @@ async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
         describe_scope=_describe_scope,
         offer_count=len(offers),
         page_count=-(-len(offers) // OFFERS_PER_PAGE),
-        entry=entry and convert_entry(entry, max_count=MAX_SHOWN_DIFFERENCE_COUNT),
+        entry=shown_entry,
+        later_entries=later_entries,
         difference_count=entry and entry.difference_count,
         outdated_count=outdated_count,
         basis=build_basis_fields(state.change_position),
         **describe_visit(context, request),
     )
+
+
+async def _list_later_entries(trail: AuditTrail, entry: ChangeEntry) -> list[ChangeEntry]:
+    """Return the last change since `entry` of each of its offers. A repeated submission leads to an old entry."""
+    return [
+        convert_entry(each, difference.id)
+        for difference in entry.differences
+        if difference.kind == "offer"
+        for each in await select_entries(trail, AuditQuery(id=difference.id, limit=1))
+        if each.key > (entry.epoch, entry.number)
+    ]
 
 
 def _describe_period(offer: Offer) -> str:

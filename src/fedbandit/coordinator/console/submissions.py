@@ -15,7 +15,7 @@ from fedbandit.coordinator.admin.handlers import submit_command
 from fedbandit.coordinator.console import paths
 from fedbandit.coordinator.console.forms import CSRF_FIELD, Form
 from fedbandit.coordinator.console.rendering import build_redirect
-from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, is_recall
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, UpdateOffers, is_recall
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.protocol.errors import ProtocolError
@@ -50,14 +50,16 @@ async def submit_form(
     command_id = hashlib.sha256(msgspec.json.encode([request.path, fields])).hexdigest()[:32]
     if command_id not in coordinator.state.change_receipts:
         change, base = build_change(), ChangePosition(basis.base_epoch, basis.base_number)
-        # With `is_retry`, only a later reinstatement stops a recall, and an edit of the offer does not.
+        # A pause overwrites nothing, so only a reinstatement after the arrival of its request stops it.
+        if is_pause := isinstance(change, UpdateOffers) and is_recall(change):
+            base = coordinator.state.change_position
         command = ApplyChange(
             command_id,
             request.token_hash,
             change,
             keeps_period_start=True,
             base_position=base,
-            is_retry=is_recall(change),
+            is_retry=is_pause,
             interface="page",
         )
         await submit_command(coordinator, command)
