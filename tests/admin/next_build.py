@@ -1,4 +1,4 @@
-"""Builds a later release from this one's source. It has a new cluster version and a new command, `RenameOffer`."""
+"""Builds a later release from this one's source. It has a new cluster version, store condition and command."""
 
 import shutil
 import subprocess
@@ -14,6 +14,7 @@ NEXT_CLUSTER_VERSION = FORMAT_VERSION + 1
 
 _CASE = "        case changes.FinalizeUpgrade():\n"
 _EDITS = [
+    ("coordinator/admin/store_reports.py", "counts_by_condition={\n", 'counts_by_condition={"renamed": 0} | {\n'),
     ("protocol/version.py", f'"{VERSION}"', f'"{NEXT_VERSION}"'),
     (
         "replication/state_machine.py",

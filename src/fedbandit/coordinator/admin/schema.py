@@ -71,7 +71,8 @@ class StoreSummary(Body, frozen=True):
     revoked_count: int
     excluded_count: int
     outdated_catalogue_count: int
-    counts_by_condition: dict[Condition, int]
+    counts_by_condition: dict[str, int]
+    """By `Condition`. During a rolling upgrade, a later release can add one."""
     counts_by_last_contact: dict[str, int]
     budget: BudgetSummary
     missing_increment_count: int = 0
