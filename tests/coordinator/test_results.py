@@ -21,7 +21,7 @@ from fedbandit.coordinator.results.migrations import CELL_DTYPE
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.results.released import OfferBasis, OfferSummary, RecordEstimates
 from fedbandit.coordinator.state.commands import PublishEstimates, Tick
-from fedbandit.coordinator.state.evidence import EVIDENCE_ROW
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, view_rows
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.refusals import RefusedError
@@ -418,6 +418,20 @@ def test_rows_whose_plan_outlasted_the_offer_count_for_its_last_served_time(is_r
     chain.run_estimator()
     estimate = chain.get_estimates(end_s=get_day_start_s(1))["tea"]
     assert estimate.increment_count == 34 and estimate.rate == pytest.approx(RATES["tea"], rel=0.15)
+
+
+def test_rows_that_outlasted_an_offer_until_after_midnight_count_for_one_day_only():
+    chain = Chain(3)
+    chain.advance_time(DAY_S)
+    chain.apply_change(changes.UpdateOffers(("tea",), is_paused=True))
+    chain.advance_time(6 * 3_600)
+    chain.add_rows(1, {"tea": 0.3}, hour=0)
+    view_rows(chain.state.evidence)["time_ms"] += 600_000
+    chain.apply_change(changes.UpdateOffers(("tea",), is_paused=False))
+    chain.advance_time(2 * DAY_S)
+    chain.run_estimator()
+    assert chain.get_estimates(end_s=get_day_start_s(1))["tea"].increment_count == STORE_COUNT
+    assert chain.get_estimates(campaign=1)["tea"].increment_count == STORE_COUNT
 
 
 @pytest.mark.parametrize("delay_s", [0, 3_600])

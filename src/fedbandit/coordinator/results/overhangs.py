@@ -37,7 +37,7 @@ class ServedTimes:
         order = np.argsort(keys := offers << TIME_BITS | starts_ms)
         row_keys = np.searchsorted(known_numbers, rows["offer_number"]) << TIME_BITS | rows["time_ms"]
         runs = order[np.searchsorted(keys[order], row_keys, "right") - 1]
-        overhangs_ms = rows["time_ms"] - ends_ms[runs]
+        overhangs_ms = rows["time_ms"] - (ends_ms[runs] - 1)  # The end itself can belong to the next period.
         is_moved = (numbers[runs] == rows["offer_number"]) & (overhangs_ms > 0) & (overhangs_ms <= MAX_OVERHANG_MS)
         is_moved &= (rows["slot_id"] > 0) & (1000 * get_slot_spans_s(rows["slot_id"])[0] < ends_ms[runs])
         moved = rows.copy()
