@@ -11,7 +11,7 @@ from fedbandit.learning.demand.revenue import summarize_revenue
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view.demand import get_round_slot_id
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.learning.samples import START_S, draw_panel_evidence
+from tests.learning.samples import START_S, describe_chain, draw_evidence, draw_panel_evidence
 
 NUMBERS = np.array([3, 5])
 
@@ -61,6 +61,11 @@ def test_best_revenue_and_regret_agree_with_sampled_checkouts(eligible_share):
 
 
 def test_survey_ends_when_shared_decisions_have_cost_more_than_the_chain_saves():
-    rates = np.geomspace(0.05, 0.3, 4)
-    surveys = [estimate_chain(rates, 300, count, 60, 0.3).request.demands[1] for count in (15, 300)]
-    assert surveys[0].panel_probability > surveys[1].panel_probability == 0
+    def get_survey_probability(later_store_count):
+        rng, rates = np.random.default_rng(0), np.tile(np.geomspace(0.05, 0.3, 4), (300, 1))
+        chain = describe_chain(300, 4, START_S + 5 * HOUR_S)
+        first = draw_evidence(chain, rates[:30], START_S, rng, 60)
+        later = draw_evidence(chain, rates[:later_store_count], START_S + 4 * HOUR_S, rng, 60)
+        return estimate_models(np.concatenate([first, later]), chain, None).request.demands[1].panel_probability
+
+    assert get_survey_probability(10) > get_survey_probability(300) == 0

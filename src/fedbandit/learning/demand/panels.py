@@ -135,6 +135,7 @@ def plan_census(
         slot_run_count=min(int(np.count_nonzero(is_unmeasured)), constants.SURVEY_RUN_COUNT),
         plan_duration_s=max(runs.plan_duration_s, MAX_KEYLESS_SPAN_S / 2),
         weight=is_unmeasured,
-        run_length=runs.length / constants.RUN_LENGTH_RATIO**2,
+        # A store without keys has only this increment.
+        run_length=runs.length / (1.0 if supply.is_keyless else constants.RUN_LENGTH_RATIO**2),
         round_start_s=now_s - age_s % max(DAY_S, 2 * runs.cycle_s),
     )

@@ -5,7 +5,7 @@ survey, the monitoring and the search for niches end when all shared decisions t
 
 A store alone serves each offer until it can tell it from the best, which costs log(1 + n V) / sqrt(V) redemptions times
 a constant (Lai and Robbins, 1985), for n redemptions per offer and the variance V between its offers. It then keeps
-testing for rises. With the chain's means, the part of V that is left is the spread between stores.
+testing for rises. With the chain's means, the part of V that is left is the spread between stores and the means' error.
 """
 
 from typing import NamedTuple
@@ -45,17 +45,27 @@ class Budget(NamedTuple):
         )
 
 
-def compute_budget(fit: Fit, rows: Rows, supply: Supply, summary: RevenueSummary, now_s: float) -> Budget:
-    log_revenue = np.log(summary.average_segments(summary.revenue))
-    spread = float(np.median(fit.structure.spread)) + float(fit.paths.dynamics.segment_variance)
-    deviations = log_revenue - supply.compute_mean(log_revenue)
-    variance = spread + supply.compute_mean(deviations**2 + fit.paths.offer_variance)
-    # A few stores cannot tell their common means from their own differences.
-    saved_share = (1 - np.sqrt(spread / variance)) / (1 + constants.MIN_PANEL_SIZE / supply.store_count)
+def compute_budget(
+    fit: Fit, rows: Rows, supply: Supply, summary: RevenueSummary, now_s: float, response_s: float
+) -> Budget:
+    """A decision within `response_s` of its offer's start is free: a store alone would explore that offer too."""
+    log_rate = np.log(summary.average_segments(summary.revenue) / fit.offers.values)
+    error = float(np.median(fit.structure.spread)) + fit.paths.dynamics.segment_variance
+    error += supply.compute_mean(fit.paths.offer_variance)
+    # Only what the evidence has shown counts as saved, and a few stores cannot tell it from their own differences.
+    shown = _compute_variance(log_rate - fit.offers.prior.log_rate, supply)
+    saved_share = (1 - np.sqrt(error / (error + shown))) / (1 + constants.MIN_PANEL_SIZE / supply.store_count)
+    variance = error + _compute_variance(log_rate + np.log(fit.offers.values), supply)
     total = supply.store_count * _predict_regret_alone(fit, supply, summary, variance, now_s)
     total *= constants.FREE_REGRET_SHARE + constants.SAVED_REGRET_SHARE * saved_share
     cost = summary.average_segments(summary.regret)
-    return Budget(total + 1e-30, float((rows.trust * rows.decisions) @ cost[rows.offers]), cost)
+    free_end_s = np.maximum(fit.offers.prior.start_s, now_s - supply.age_s) + response_s
+    is_charged = rows.times_s > free_end_s[rows.offers]
+    return Budget(total + 1e-30, float((is_charged * rows.trust * rows.decisions) @ cost[rows.offers]), cost)
+
+
+def _compute_variance(values: FloatArray, supply: Supply) -> float:
+    return supply.compute_mean((values - supply.compute_mean(values)) ** 2)
 
 
 def _predict_regret_alone(fit: Fit, supply: Supply, summary: RevenueSummary, variance: float, now_s: float) -> float:

@@ -73,8 +73,10 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     survey_runs = design.create_runs(fit, supply, yields, constants.RUN_LENGTH_RATIO, plan_s, MAX_PLAN_S, wait_s)
 
     response_s = runs.cycle_s + download_interval_s
-    weight = value.compute_chain_weight(chain.store_count) * supply.is_active
-    budget = regret_budget.compute_budget(fit, rows, supply, summary, now_s)
+    budget = regret_budget.compute_budget(fit, rows, supply, summary, now_s, response_s)
+    # A large chain can check that its probes pay, so the budget ends only those of a small one.
+    chain_weight = value.compute_chain_weight(chain.store_count)
+    weight = chain_weight * max(budget.scale, chain_weight) * supply.is_active
     start_s = float(offers.prior.start_s.max(where=supply.is_active > 0, initial=0.0))
     schedule = rounds.advance_rounds(fit.demand_history.rounds, offers.numbers, now_s, response_s, start_s)
     pending, cost = schedule.pending_counts * runs.information, stakes.decision_cost * runs.length / runs.information
