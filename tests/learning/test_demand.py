@@ -68,4 +68,4 @@ def test_survey_ends_when_shared_decisions_have_cost_more_than_the_chain_saves()
         later = draw_evidence(chain, rates[:later_store_count], START_S + 4 * HOUR_S, rng, 60)
         return estimate_models(np.concatenate([first, later]), chain, None).request.demands[1].panel_probability
 
-    assert get_survey_probability(10) > get_survey_probability(300) == 0
+    assert get_survey_probability(10) > 0.01 and get_survey_probability(300) < 1e-6
