@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.health import combine_gateways, probe_replicas
 from fedbandit.protocol.version import VERSION
 from fedbandit.replication.state_machine import FORMAT_VERSION
@@ -69,6 +70,16 @@ def test_mixed_cluster_rolls_back_and_forward_and_finalizes_under_load(tmp_path)
         assert build.rename_offer(admin_path, "apple", "Pear") == ""
         assert "Pear" in chain.run_command("offers", "list")
         check_refused_start(cluster, cluster.find_leader())
+
+
+def test_finalization_is_refused_if_the_operators_file_omits_a_replica(tmp_path):
+    build = NextBuild(tmp_path / "build")
+    with run_chain(tmp_path / "chain", 3) as chain:
+        install_release(chain.cluster, build.get_command("serve"), [0])
+        url = chain.admin.config.replica_urls[0]
+        DeploymentDirectory(chain.deployment.admin_config_path).update_admin_config(replica_urls=(url, url, url))
+        assert "reaches 1 of the 3 replicas" in chain.run_command("upgrade", "finalize", exit_code=1)
+        assert chain.admin.get_status().cluster_version == FORMAT_VERSION
 
 
 def test_single_replica_of_the_previous_release_refuses_a_finalized_log(tmp_path):

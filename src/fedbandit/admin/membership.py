@@ -75,7 +75,7 @@ def cancel_growth(directory: DeploymentDirectory, client: AdminClient) -> Path:
         if not (added and was_single) or any(each.has_replicated_log for each in (first, *others)):
             raise InputError("no growth from one replica is under way")
         for report in probe_replicas(client):
-            if report.status is not None and report.status.is_replicated:
+            if report.status is not None and report.status.replica_count > 1:
                 raise InputError(f"the cluster has grown already: {report.url} holds the replicated log")
         for added_path, _ in added:
             with DataDirectory(added_path.parent / "data").lock():  # It fails while that replica runs here.

@@ -24,6 +24,12 @@ def find_common_cluster_version(reports: Sequence[ReplicaReport]) -> int:
             "the upgrade was not finalized, because every replica and gateway must serve with the same release: "
             + "; ".join(f"{name} {text}" for name, text in sorted(versions.items()))
         )
+    listed_count, replica_count = len({each.name for each in statuses}), max(each.replica_count for each in statuses)
+    if listed_count < replica_count:
+        raise InputError(
+            f"the upgrade was not finalized, because replica_urls reaches {listed_count} of the {replica_count} "
+            "replicas; use the deployment's admin.toml, which lists each one's own address"
+        )
     return min(status.max_cluster_version for status in statuses)
 
 

@@ -45,8 +45,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     """Null before version 0.4."""
     gateways: tuple[GatewayLinks, ...] = ()
     max_cluster_version: int = 0
-    is_replicated: bool = False
-    """False for a single replica, also while it waits to grow, and before version 0.4."""
+    replica_count: int = 0
+    """Of its cluster. It is 1 for a single replica that waits to grow, and 0 before version 0.4."""
 
 
 class StatusReporter:
@@ -54,7 +54,7 @@ class StatusReporter:
 
     def __init__(self, config: ReplicaConfig) -> None:
         self._name, self._clock = config.name, config.clock
-        self._is_replicated = not config.replication.is_embedded
+        self._member_count = len(config.replication.members)
         validity = read_validity(Path(config.certificate_path), Path(config.replication.ca_path))
         self._certificate_expiry_s = validity.end.timestamp()
 
@@ -71,5 +71,5 @@ class StatusReporter:
             clock_s=self._clock.get_time_s(),
             version=VERSION,
             max_cluster_version=FORMAT_VERSION,
-            is_replicated=self._is_replicated,
+            replica_count=max(self._member_count, log_status.voter_count),
         )
