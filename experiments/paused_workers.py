@@ -1,4 +1,4 @@
-"""Times a recall to real stores while one replica's ingress workers are paused (journal/design/gateways.md).
+"""Times a change to real stores behind paused ingress workers (journal/bugs/n-recall-behind-paused-workers.md).
 
 python -m experiments.paused_workers --trials 8 [--busy-processes 4] [--full-disk]
 """

@@ -4,14 +4,13 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 ## Gaps in the fault tests
 
-- No checker reads an offer state, and the runs' catalogue is too small for one. No fault corrects logged time.
+- No fault corrects logged time.
 - `check_outcomes_are_durable` allows 1 s, where the docs promise 0.25 s.
 - `has_unknown_cost` excuses a renewing store for a copy's lost grant, but nothing checks that it paid a whole period instead.
 - The test of copied damage does not check that the lagging replica recovers.
 
 ## Replication
 
-- In one of five runs with one replica's ingress workers paused, none of 12 stores got a recall within 60 s. Their views' ages were right. The machine was overloaded, and the logs are lost.
 - Never run: arm64.
 - Once, with a paused leader and before a fix of the snapshots, only 32 uploads were acknowledged in 23 s.
 - 14 s after slow reads, a worker with `allow_slow_handshakes` had four more descriptors than at its start.

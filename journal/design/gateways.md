@@ -1,7 +1,7 @@
 # Gateways, and holds in the ingress
 
-In the product: holds, heartbeats and notices in the ingress workers. A prototype (`experiments/gateways/`): the same ingress on another
-machine. [view-sections.md](view-sections.md) has the wire format.
+Holds, heartbeats and notices live in the ingress workers, and `fedbandit gateway` runs those on another machine.
+[view-sections.md](view-sections.md) and [the protocol](../../docs/protocol.md#gateways) have the wire format.
 
 ## Problem
 
@@ -19,6 +19,7 @@ A gateway is `server/ingress.py` with another `CoreLink`. It terminates TLS, par
 | Start of a hold | The core authenticates it, records the contact and returns a *ticket*. It keeps nothing | One request |
 | Heartbeat | The worker, after a *report* | One quorum read for all workers, twice a second |
 | Recall | The worker writes one *notice* per group to all its members | One notice per group |
+| The next hold after a notice | The worker *renews* the ticket | One request per group, and a batch of confirmations |
 | End of a hold by timeout, model or another change | The core, like a new request | One request, paced |
 
 A **ticket** has the state's revision, the store's *group* (segment, holdout, catalogue tag and formats; opaque to the worker) and the hold's
@@ -32,6 +33,11 @@ time out, or it refuses them. One that was paused delivers old replies late, lik
 
 **The view's age.** `held_s` must end before the quorum read began. The worker counts it up to when it forwards the request, or for a notice up to
 its query plus the wait that the core reports. Every error makes it shorter. Heartbeats and notices do not renew a view's age.
+
+**Renewals.** A notice makes every store of a segment hold again. The worker remembers whom it sent a notice, until a report names the store. It puts
+the next hold into the group that the core issued to another store with the same audience and the same `known`, and confirms up to 2,000 of those
+with each query. The core states `known` in its own encoding, so a gateway that lacks a new field renews nothing. A renewed hold has followed no
+quorum read, so it takes a notice only from a query that was sent after it arrived.
 
 **The ledger** is personal, so a notice has none, and is never a view. It only withholds offers, which is safe under P2 whatever it lacks.
 **Contacts** and confirmations of the catalogue are recorded when the core sees a hold, and travel in its tick as before.
@@ -49,16 +55,48 @@ the kernel drops connection attempts.
 | TCP keep-alive every 24 s (computed) | 0.37 | The kernel answers for a hung replica, and a proxy for a dead one |
 | **A byte after a quorum read** | 0.48 | |
 
-**Failover.** A gateway's worker uses one core at a time, and pings it every 0.1 s. After a 503 or 0.6 s of silence it sends all open requests to the
-next; each is idempotent. Tickets are functions of the replicated state, so **holds survive the loss of a replica**, and it causes no storm. After 4 s
-without a core, the gateway refuses everything.
+## The link
 
-**The credential** is a token, sent first on a TLS link that verifies the replica. The link decodes only stores' requests and queries, so a gateway cannot
-make an operator's change. Its certificate is for a server only. It sees the tokens of its stores, so after a break-in those must be rotated too.
+**It ends in a replica's ingress worker,** on `gateway_port`, and carries the stores' own bytes.
 
-**Draining** (not built). On SIGTERM a worker closes its listener, fails `/readyz`, and ends its holds with 503 at the rate at which the others take
-handshakes, about 1,000 a second. **Addresses** (not built) become a fourth small section, signed by nothing but TLS: a store saves the list with its view,
-adds it in front of the URLs in `store.toml`, and never drops those, so a wrong list cannot strand it.
+| Option | Why not |
+|---|---|
+| The prototype: the gateway parses, and the core decodes commands | The core must repeat every constraint of `Increment`, and cannot check a digest. Each new field of a command would tie the gateways' version to the cores'. The core also decrypts |
+| Raw bodies to the core | The core's one thread would parse, hash and decrypt |
+| **Raw bodies to a replica's worker, which forwards them like its own** | One more hop: 71 µs an exchange in an overload, on workers that the gateways have left idle |
+
+So validation is the parser that exists, no frame from the network reaches the core, and the link's type has no operator's request. What remains
+of a gateway's own input is a query: one at a time, with bounded renewals, and a group that does not decode only ends its holds.
+
+**The credential** is a token, whose hash is an operator's setting and so survives a restore. The replica's worker asks the core about each link ten
+times a second. That one message checks the token, shows that the core lives, and grants the window: the core's queue divided by its links.
+It also carries the gateway's version and load, so `status` and Prometheus ask only replicas, and no operator's token ever reaches a gateway.
+A gateway's certificate is for a server only. It sees the tokens of its stores, so after a break-in those and the authority must be rotated too.
+
+**Failover.** A gateway's worker uses one replica at a time. After a refusal, 0.6 s of silence, or 1.5 s without a response it sends all open requests to the
+next; each is idempotent. The third rule is for a replica that is cut off from its peers, which stays ready for 7.5 s. Each timeout doubles them, or slow
+disks would keep every request moving. Tickets are functions of the replicated state, so **holds survive the loss of a replica**. A worker returns to its
+preferred replica only once that has granted a second link. After 4 s without a replica, the gateway refuses everything.
+
+**A model crosses each link once.** The core marks its range in the encoded reply, and both ends of a link keep the same cache of ranges.
+
+| Model | The core's time per reply, whole | Marked and removed | Bytes per reply |
+|---|---|---|---|
+| 1.3 kB | 1.4 to 1.5 µs | 3.1 to 3.6 µs | 207 instead of 1,490 |
+| 10 kB | 16 to 17 µs | 3.0 to 4.5 µs | 208 instead of 10,190 |
+| 50 kB | 22 to 23 µs | 5.8 to 8.6 µs | 210 instead of 50,190 |
+
+Those are 20,000 replies over a Unix socket, three alternating runs. Small models lose, so only those from 2.5 kB on are marked.
+
+## Addresses and draining
+
+A view has the chain's URLs when the store's tag differs: the operator's list, or else every gateway's. A store takes three by rendezvous hashing, which
+spreads 8,000 stores over eight URLs within 10% and moves only a new URL's share. Those of `store.toml` follow, so a wrong list costs three attempts.
+After a failure the first hedge goes to the other list, because a store at its longest backoff would otherwise need minutes to rotate past three dead URLs.
+A change of the list ends no hold, so stores move as their holds end, within 15 minutes, without a storm.
+
+A draining worker keeps its listener, which granian owns. It fails `/readyz`, refuses new holds, ends the others at 1,000 a second, and serves uploads until
+the last is gone. A single replica does not drain, since its stores have nowhere to go.
 
 ## Roofline
 
@@ -83,19 +121,34 @@ Servers and generator shared four cores of a host with a load average of 20 to 7
 | Longest time without an acknowledged upload | Not measured | 0.50, 0.20, 0.43 s |
 | An idle store's day | 3.1 MB | 0.84 MB |
 
-`experiments.gateways.benchmark --stores 24000 --storm-rate 300`, with 2,000 offers and three replicas, one run each:
+**Renewals by themselves.** 12,000 holds on one gateway and one replica, 600 offers, three recalls 4 s apart, no early models. Three alternating runs with
+`_renew_ticket` disabled and enabled. The times are per store and recall, and include 4 s of idle work and the tick that logs the confirmations.
 
-| | No gateway | Three gateways |
+| | Without | With |
 |---|---|---|
-| Three recalls, p99 | 0.96 to 1.13 s | 1.08 to 1.28 s |
-| Their longest time without an upload | 0.43 to 0.81 s | 0.45 to 0.47 s |
-| The storm, p99 | 0.18 s | 0.13 s |
-| The leader is killed | 8,041 stores reconnect, p99 5.7 s | None reconnects |
-| A gateway is killed | | 8,406 reconnect, p99 5.4 s |
+| The core | 40 to 43 µs | 17 to 18 µs |
+| The replica's worker | 15 to 17 µs | 3.0 to 3.4 µs |
+| The gateway | 87 to 95 µs | 84 to 89 µs |
+| A recall, p99 | 0.55 to 1.1 s | 0.58 to 0.91 s |
 
-`experiments.gateways.faults` had no violation in 38 faults and 1,877 increments, with killed and revoked gateways.
-One earlier benchmark run failed with 1,644 increments merged of 1,961 expected. The disk was full at that time, and the expected number included
-stores that had not finished, which the benchmark now reports separately. That explanation is unproven, so check the totals again when gateways land.
+In `benchmarks.propagation` the gain is within the noise (130 to 145 µs against 107 to 146), because the new model after each recall still goes through the core.
+
+**Gateways by themselves.** `benchmarks.storm --stores 1800 --window 6 --offers 600 --holds 9000 --fault F`, three replicas, three alternating runs each.
+
+| | The storm's p99 | Holds that reconnect |
+|---|---|---|
+| No gateway, the leader is killed | 1.51, 1.52, 1.96 s | 2,940 |
+| Three gateways, the leader is killed | 0.29, 0.31, 0.44 s | 0 |
+| Three gateways, one is killed | 1.24, 1.51, 2.05 s | 2,940 |
+
+At eight times the capacity of two cores (`--stores 12000 --window 1`, one run each), the servers made 851 exchanges per core-second through two gateways and 823
+without. Of an exchange, 569 µs were the gateways' and 71 the replicas' workers'.
+
+**Totals.** One run of the prototype had merged 1,644 increments of 1,961, while the disk was full and with stores that had not finished in the expected
+number. Its files are lost, so that explanation stays unproven. Nine storms through the product's gateways, with killed and frozen leaders, killed gateways,
+a restart of all replicas, an overload and distributed privacy, and six propagation runs all had exact sums for every offer.
+
+**Faults.** FAULT_RUNS
 
 ## What failed
 
@@ -103,20 +156,20 @@ stores that had not finished, which the benchmark now reports separately. That e
   needs no wait did not arrive, so every batch ran into its 0.2 s timeout, and the p99 at 3,000 stores became 2.3 s. The fixed rate stays.
 - **Ending a streamed response** needs both `close()` and dropping granian's writer. Only a test with a real heartbeat showed that.
 - **A log of changed tokens** in the replicated state was written and deleted: `changed_store_ids` already has them.
+- **A drain looked like a proxy.** A store that loses two holds without a heartbeat uses short holds for an hour, at four times the traffic, and a rolling
+  restart did that to it. A refusal now counts as a heartbeat.
 - **An HTTPS server on the event loop,** for a configurable handshake timeout: [n-slow-link.md](../bugs/n-slow-link.md).
 
 ## Next steps
 
-1. **Move the prototype into the product.** `link.py` becomes `server/remote_core_link.py`, the listener in `replica.py` goes into `server/core.py`, and
-   `gateway.py` becomes `fedbandit gateway GATEWAY.toml`, with `core.py`'s supervision of workers. Give the link a configured port, and `Channel` a limit on
-   a frame's size. Send the worker's `Heartbeat` over the link, so that refusals are counted.
-2. **Put the tokens' hashes in the state,** with `gateways add|remove|list`, and in `Settings`, so that a restore keeps a revocation. The prototype reads a file.
-3. **Validate at the core what a gateway has parsed.** `StoreRequest` and `HoldQuery.groups` are only type-checked there, and a bad group raises in a round's
-   callback. Forwarding the raw body costs the core its parsing; constraints on the fields of `Reserve` and `Merge` in the link's decoder may be enough.
-4. **Let the core grant each link a window.** The prototype divides the queue's limit by a configured number of workers, and does not see the core's load.
-5. **Keep the core out of the wave after a recall.** A worker can issue the next ticket itself from the one that the notice ended, if no report has named the store
-   since, and send the confirmations in a batch. Today a second recall waits for that wave: about 3 s with 120,000 stores (computed).
-6. **Send a model once per link,** by tag, and let the worker splice it in. It is now copied through the core for each reply.
-7. **Draining and addresses,** as above. A store also returns to its first choice only after eight replies, which is now about 80 minutes.
-8. **Add `--gateways`** to `benchmarks.storm`, `benchmarks.propagation`, `tests.faults` and the demo, from `deployment.py` and `faults.py`. Add a partition between
-   a gateway and the cores, and a checker of offer states. Then measure 120,000 holds with the storm, and goodput by gateway on separate machines.
+1. **Separate machines.** `benchmarks.storm.remote` and `benchmarks.propagation.remote` have no gateways. Give them a role that calls
+   `admin.gateways.write_gateway` for each host, and put the gateways' URLs into the generators' chain, as `benchmarks/storm/gateways.py` does. Measure goodput with 1, 2,
+   4 and 8 gateways, then `--holds 120000` with 40,000 stores in one second, with the leader and then a gateway losing power. A worker holds on 75% of its
+   descriptors. Check whether the even window starves a busy link beside idle ones; if so, weight `GatewayLinkTable.answer_check` by each link's queue.
+2. **The columnar core.** `RelayLink._receive_message` and `Ingress._forward_parsed` both end in `LocalCoreLink.forward`, in the replica's workers. Build the
+   columns there, one batch per frame, so that neither the link's format nor a gateway changes. Let the core return one block of personal parts
+   (acknowledgement, ledger, checksum, witness) and the tags of the shared ones, and let the worker encode the replies; `shared_ranges` then leaves the local link.
+3. **The wave after a new model** still takes one request per store in the core, as does every hold's timeout. Answer those in batches with the block of step 2.
+4. **The confirmations' tick** is most of what is left of a recall in the core: `_apply_tick` replaces each store's `Contact` twice. Log a group's tag once,
+   with its store indexes.
+5. **A store returns to its first URL** only after eight replies, about 80 minutes, so a rolling restart can leave one of three servers without holds until then.
