@@ -148,7 +148,9 @@ without. Of an exchange, 569 µs were the gateways' and 71 the replicas' workers
 number. Its files are lost, so that explanation stays unproven. Nine storms through the product's gateways, with killed and frozen leaders, killed gateways,
 a restart of all replicas, an overload and distributed privacy, and six propagation runs all had exact sums for every offer.
 
-**Faults.** FAULT_RUNS
+**Faults.** Four runs of `tests.faults --gateways` (seeds 1 to 4, two or three gateways, both privacy modes, three with restores) had no violation in 241 faults and
+12,389 increments. The checkers catch an offer state that lags one catalogue, and a core that ignores a revocation. In one run outside the tests, a store on release 0.3.0
+uploaded, obeyed a recall and resent after a restore through two gateways.
 
 ## What failed
 
