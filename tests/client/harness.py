@@ -202,6 +202,7 @@ class FixedPlanner:
 
     cost = INCREMENT_COST
     can_download_early = True
+    match_level = None
     can_discard = True
     """After a restart or a long pause, an incomplete increment takes no more keyless decisions."""
 

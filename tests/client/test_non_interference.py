@@ -5,6 +5,7 @@ holdouts, restarts, crashes, copies, renewals and upgrades) plus a secret for ea
 the outcome's delay and match levels).
 """
 
+import functools
 import itertools
 import shutil
 import tempfile
@@ -15,13 +16,14 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from fedbandit import StoreClient
 from fedbandit.client.budget.key_charges import KeyCharges
 from fedbandit.coordinator.operator_changes.changes import SetHoldout, UpdateOffers
-from fedbandit.learning.view.demand import Demand, is_anchor_slot
+from fedbandit.learning.view.demand import FIRST_LEVEL_INDEX, Demand, get_slot_levels, is_anchor_slot
 from fedbandit.learning.view.model import SegmentModel, encode_model
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S
@@ -116,6 +118,16 @@ def publish_anchors(coordinator):
     anchor = Demand(1.0, 1.0, 5, len(ones), 600.0, ones, 7.4 * ones, 45 * ones)
     idle = replace(anchor, panel_probability=0.0, final_probability=0.0)
     demands = idle, idle, anchor, replace(anchor, slot_exponent=4, wait_s=8 * ones)
+    prior = create_default_prior(ones, np.nan * ones, coordinator.clock.true_s)
+    coordinator.publish_estimates(encode_model(SegmentModel(np.arange(len(ones)), prior, demands, 30.0)))
+
+
+def publish_level(level, coordinator):
+    """Ask only for runs that name `level`."""
+    ones = np.ones(len(OFFER_IDS))
+    named = Demand(1.0, 1.0, 5, len(ones), 600.0, ones, 7.4 * ones, 8 * ones)
+    idle = replace(named, panel_probability=0.0, final_probability=0.0)
+    demands = *[idle] * (FIRST_LEVEL_INDEX + level), named
     prior = create_default_prior(ones, np.nan * ones, coordinator.clock.true_s)
     coordinator.publish_estimates(encode_model(SegmentModel(np.arange(len(ones)), prior, demands, 30.0)))
 
@@ -257,6 +269,50 @@ def test_one_customer_loses_at_most_epsilon_per_period(tmp_path_factory, script,
         for get_secret in (cycle_secrets(cycle), get_changed_secret)
     )
     assert compute_max_loss(one, other) <= BUDGET
+
+
+@settings(max_examples=6, phases=[Phase.generate])
+@given(script=scripts, cycle=secret_cycles, changed_cycle=secret_cycles, customer=st.sampled_from(CUSTOMER_KEYS))
+def test_runs_that_name_a_level_reveal_levels_only_through_the_noised_values(
+    tmp_path_factory, script, cycle, changed_cycle, customer
+):
+    def get_changed_secret(index, customer_key):
+        return cycle_secrets(changed_cycle if customer == customer_key else cycle)(index, customer_key)
+
+    script = [each._replace(has_levels=True) for each in script]
+    one, neighbour, other = (
+        observe_history(
+            tmp_path_factory.mktemp("state"), script, get_secret, publish=functools.partial(publish_level, 0)
+        )
+        for get_secret in (cycle_secrets(cycle), get_changed_secret, cycle_secrets(changed_cycle))
+    )
+    assert one.slot_ids and not get_slot_levels(np.array(one.slot_ids)).any()
+    assert one.exchanges == other.exchanges
+    assert one.statuses == other.statuses
+    assert compute_max_loss(one, neighbour) <= BUDGET
+
+
+@pytest.mark.parametrize(("named_level", "level"), [(0, 0), (0, 2), (7, 7), (7, 0), (0, None)])
+def test_run_counts_only_the_customers_with_its_level(tmp_path, named_level, level):
+    script = [each._replace(has_levels=level is not None) for each in UNDISTURBED_ROUNDS]
+    secret, publish = (
+        Secret(None, True, 0, dict.fromkeys(OFFER_IDS, level)),
+        functools.partial(publish_level, named_level),
+    )
+    seen = observe_history(tmp_path, script, cycle_secrets([secret]), publish=publish)
+    assert set(get_slot_levels(np.array(seen.slot_ids, int))) == (set() if level is None else {named_level})
+    assert any(map(any, seen.values_before_noise)) == (level == named_level)
+
+
+@pytest.mark.parametrize("aggregator_key", [None, "09" + "00" * 31])
+def test_store_that_masks_its_increments_serves_no_run_that_names_a_level(tmp_path, aggregator_key):
+    coordinator, privacy = Coordinator(ManualClock()), PrivacyConfig(epsilon=1.0, aggregator_key=aggregator_key)
+    publish_level(0, coordinator)
+    store = Store(coordinator, tmp_path, config=create_config(privacy=privacy), create_planner=lambda: None)
+    for _ in range(5):
+        store.serve_customers(10, match_levels={})
+        store.run_for(5)
+    assert (store.status.shared_decision_count > 0) == (aggregator_key is None)
 
 
 def test_loss_catches_a_client_that_forgets_the_keys_of_earlier_increments(tmp_path, monkeypatch):

@@ -40,7 +40,7 @@ def test_unchanged_model_is_kept_until_the_operator_changes_an_offer():
     assert leader.state.estimation_basis.time_ms == leader.state.time_ms
     leader.coordinator.apply_change(UpdateOffers(("apple",), is_paused=True))
     leader.state.change_count += 1
-    assert [demand.weight[0] for demand in decode_model(leader.run_job(4)).demands] == [0, 0, 0, 0]
+    assert [demand.weight[0] for demand in decode_model(leader.run_job(4)).demands] == [0] * 5
 
 
 def test_model_whose_commit_failed_is_published_by_the_next_job():

@@ -19,10 +19,20 @@ LEVEL_SHARES = [0.4, 0.4, 0.15, 0.05]
 class MatchedStore:
     """`rates` are by level and offer. Each checkout draws each offer's level from `level_shares`."""
 
-    def __init__(self, rates, catalogue=None, median_delay_s=0.0, level_shares=LEVEL_SHARES, seed=0, has_view=False):
+    def __init__(
+        self,
+        rates,
+        catalogue=None,
+        median_delay_s=0.0,
+        level_shares=LEVEL_SHARES,
+        seed=0,
+        has_view=False,
+        **prior_fields,
+    ):
         self.rates, self.median_delay_s, self.rng = np.array(rates, float), median_delay_s, np.random.default_rng(seed)
         self.level_shares, self.now_s, self._reports = level_shares, START_S, []
         self.learner, self._has_view = StoreLearner(START_S), has_view
+        self._prior_fields = prior_fields
         self.set_catalogue(catalogue or create_catalogue(self.rates.shape[1]))
 
     def set_catalogue(self, catalogue):
@@ -34,7 +44,7 @@ class MatchedStore:
         """Return a model that knows each offer's mean rate to about 10%."""
         ones = np.ones(self.rates.shape[1])
         prior = create_default_prior(ones, self.level_shares @ self.rates, self.now_s)
-        prior = replace(prior, mean_variance=0.01 * ones, level_variance=0.03)
+        prior = replace(prior, mean_variance=0.01 * ones, level_variance=0.03, **self._prior_fields)
         return SegmentModel(np.arange(len(ones)), prior, (), 600.0)
 
     def get_lifts(self):

@@ -88,6 +88,7 @@ def draw_extreme_model(rng, offer_count, now_s):
         cycle_loadings=draw_values(-1e9, 0.0, 1e9, 2, offer_count),
         delay_median_share=draw_values(0.0, 0.1, 1e9, offer_count),
         delay_shape=draw_values(0.0, 1.0, 1e9, offer_count),
+        level_counts=draw_values(0.0, 5.0, 1e9, 2, 8, offer_count),
         delay_size=draw_values(0.0, 5.0, 1e9, offer_count),
         **{
             name: draw_values(0.0, 1e-3, 1e9)

@@ -50,6 +50,17 @@ def test_store_that_knows_the_means_learns_lifts_that_are_opposite_for_half_of_t
     assert store.serve_checkouts(3_000) < 0.06
 
 
+def test_chain_counts_apply_at_once_and_own_evidence_overrules_them():
+    level_counts = np.zeros((2, 8, 8))
+    level_counts[0, :4], level_counts[1, :4] = 50.0, 50.0 / np.array([2.0, 0.4, 0.2, 0.1])[:, None]
+    store = MatchedStore(RATES, has_view=True, level_counts=level_counts)
+    store.serve_checkouts(1)
+    store.set_catalogue(store.catalogue)
+    assert (store.get_lifts()[0] > 10 * store.get_lifts()[3]).all()
+    store.serve_checkouts(12_000)
+    assert store.serve_checkouts(3_000) < 0.1
+
+
 def test_catalogue_lifts_apply_from_the_first_checkout():
     store = MatchedStore(RATES, replace(create_catalogue(8), level_lifts=(2.0, 1.0, 8.0)))
     assert store.learner.ranking.select_matched_offer({"3": 1, "5": 2}, None) == "5"
@@ -65,11 +76,12 @@ def test_late_redemptions_show_the_lifts_of_the_served_levels():
 
 
 def test_checkouts_without_levels_get_the_best_mean_and_teach_no_level():
-    """Offer 0 has the best mean, and offer 1 the best rate at level 0."""
+    """Offer 0 has the best mean. If its checkouts without levels counted as level 0, that lift would be near 1."""
     store = MatchedStore(np.array([[0.02, 0.06], [0.1, 0.06], [0.3, 0.06], [0.6, 0.06]]))
     store.serve_checkouts(10_000, matched_share=0.3)
     assert store.learner.ranking.leader_id == "0"
-    assert store.learner.ranking.select_matched_offer({}, None) == "1"
+    assert store.learner.rates["0"] == pytest.approx(0.123, rel=0.15)
+    assert store.get_lifts()[0, 0] < 0.5
 
 
 def test_shared_lifts_outlast_the_offers_that_showed_them():

@@ -7,17 +7,21 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
+from fedbandit.learning.demand.match_levels import plan_level_demands
 from fedbandit.learning.demand.request import Request, plan_request
 from fedbandit.learning.demand.value import compute_search_share
+from fedbandit.learning.estimation import match_levels
 from fedbandit.learning.estimation.delays import fit_view_delays
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
 from fedbandit.learning.estimation.rows import prepare_table, select_offers
 from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
+from fedbandit.learning.view.demand import get_slot_levels
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import Prior
 from fedbandit.privacy.budget import compute_cohort_noise_factor
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,14 +42,32 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
     prepared = prepare_table(table, offers, chain, previous.prepared if previous else None)
     rows = prepared.rows
     fit = replace(fit_chain(rows, offers, chain, previous), prepared=prepared)
+    fit = _add_levels(fit, table, chain, previous)
     request = plan_request(fit, chain, compute_cohort_noise_factor(1.0) if chain.is_aggregated else 1.0)
     demands = tuple(demand.select_offers(current) for demand in request.demands)
+    level_demands = tuple(each.select_offers(current) for each in plan_level_demands(fit, chain, request.demands[0]))
     fit = replace(fit, demand_history=request.history)
     priors = build_priors(fit, request.resolved_share, chain.now_s, chain.store_count)
     numbers, interval_s = offers.numbers[current], request.download_interval_s
-    models = [SegmentModel(numbers, prior.select_offers(current), demands, interval_s) for prior in priors]
+    models = [
+        SegmentModel(numbers, prior.select_offers(current), demands + level_demands, interval_s) for prior in priors
+    ]
     request = request._replace(demands=demands, resolved_share=request.resolved_share[current])
     return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
+
+
+def _add_levels(fit: Fit, table: EvidenceTable, chain: ChainDescription, previous: Fit | None) -> Fit:
+    table = table[get_slot_levels(table["slot_id"]) >= 0]
+    prepared = prepare_table(
+        table, fit.offers, chain, previous.prepared_levels if previous else None, names_levels=True
+    )
+    if not match_levels.is_matching(prepared):
+        return replace(fit, prepared_levels=prepared, levels=None)
+    rows, structure = prepared.rows, fit.structure
+    log_rates = fit.paths.log_rate[fit.paths.find_time_bins(rows.times_s), rows.segments, rows.offers]
+    rates = np.exp(log_rates + fit.cycles.get_log_factors(rows.times_s, rows.offers)) * fit.delays.get_row_shares(rows)
+    levels = match_levels.fit_levels(rows, rates, structure.spread + structure.level_variance, fit.paths.offer_variance)
+    return replace(fit, prepared_levels=prepared, levels=levels)
 
 
 def summarize_estimate(estimate: Estimate, chain: ChainDescription) -> RateSummary:
@@ -77,6 +99,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     outliers = structure.outlier_probability
     outliers = outliers**2 / (outliers + constants.FAULTY_SHARE * size_share**2)
     delays = fit_view_delays(fit.delays, fit.offers.window_s)
+    level_counts = fit.levels.list_counts() if fit.levels else np.zeros((2, MATCH_LEVEL_COUNT, len(outliers)))
     return [
         Prior(
             time_s=now_s,
@@ -97,6 +120,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
             * dynamics.jump_hazard_per_day
             / constants.JUMP_HAZARD_PER_DAY,
             tail_share=max(structure.tail_share, constants.TAIL_SHARE * (1 - size_share) / 2),
+            level_counts=level_counts,
             **delays,
         )
         for segment in range(len(error))

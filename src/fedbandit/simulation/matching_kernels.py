@@ -152,8 +152,12 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
         counts: IntArray,
         rate_factors: FloatArray,
         keyless_shares: FloatArray,
+        levels: IntArray,
     ) -> IntArray:
-        """Offer `columns[i]` to `counts[i]` customers of `stores[i]`. Return the counts served and redeemed."""
+        """Offer `columns[i]` to `counts[i]` customers of `stores[i]`. Return the counts served and redeemed.
+
+        Unless `levels[i]` is negative, only the customers with that level are served.
+        """
         assert len(source_hash) > 0
         totals, keyed_count = np.zeros((2, len(stores)), np.int64), contexts.keyed_count
         for row, store in enumerate(stores):
@@ -164,7 +168,8 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
                     context = keyed_count + _draw_integer(stream, len(contexts.levels) - keyed_count)
                 else:
                     context = _draw_integer(stream, keyed_count)
-                if step.class_values[customer_class, column] > 0.0:
+                has_level = levels[row] < 0 or levels[row] == contexts.levels[context, column]
+                if has_level and step.class_values[customer_class, column] > 0.0:
                     totals[0, row] += 1
                     totals[1, row] += _serve_batch(
                         table, step, contexts, store, column, context, customer_class, 1, rate_factors[row]

@@ -81,12 +81,14 @@ class StorePopulation:
         counts: IntArray,
         rate_factors: FloatArray | float = 1.0,
         keyless_shares: FloatArray | None = None,
+        levels: IntArray | int = -1,
     ) -> tuple[IntArray, IntArray]:
         """Make `counts[i]` shared decisions for `offers[i]` at `stores[i]`, out of `step.decision_count`.
 
         Return the counts of eligible customers and of their redemptions, whenever those will be reported.
         The other customers stay in `step.decision_count`, to be served privately.
         `keyless_shares` select the customers' contexts. By default, they are those of all checkouts.
+        A run with an entry of `levels` that is not negative treats the customers with other levels as ineligible.
         """
         self._start_step(step)
         if not len(self.offers):
@@ -104,6 +106,7 @@ class StorePopulation:
                 counts,
                 np.full(len(stores), rate_factors),
                 np.full(len(stores), 1.0 - self._settings.keyed_share if keyless_shares is None else keyless_shares),
+                np.full(len(stores), levels),
             )
             np.subtract.at(step.decision_count, stores, shown)
         np.add.at(self.schedule[layout.NEW_CHECKOUT_COUNT], stores, shown)

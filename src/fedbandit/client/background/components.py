@@ -125,6 +125,7 @@ class Components:
             accountant=self.accountant,
             saved=saved,
             is_original=bool(is_original),
+            is_masking=config.privacy.aggregator_key is not None,
             blocklist=dependencies.blocklist,
             decision_log=dependencies.decision_log,
             journal=dependencies.journal,

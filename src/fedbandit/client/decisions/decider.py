@@ -1,7 +1,7 @@
 """The decision path: everything that `select_offer` and `record_outcome` touch, under one lock and without I/O.
 
 Invariant: the planner is asked once for each checkout that could contribute. That depends on the customer key and the
-budget, never on eligibility, and the planner is told nothing but public information.
+budget, never on eligibility or on a match level, and the planner is told nothing but public information.
 """
 
 import itertools
@@ -63,6 +63,7 @@ class Decider:
         accountant: Accountant,
         saved: Records,
         is_original: bool,
+        is_masking: bool,
         blocklist: Blocklist,
         decision_log: DecisionLog | None,
         journal: EventJournal,
@@ -70,7 +71,7 @@ class Decider:
         self._lock = threading.RLock()
         """Reentrant for a signal handler, which can run within a call."""
         self._is_closed = False
-        self._planner = planner
+        self._planner, self._is_masking, self._has_levels = planner, is_masking, False
         self._timeline = timeline
         self._accountant = accountant
         self._decision_log = decision_log
@@ -90,6 +91,7 @@ class Decider:
         self.view = view
         self._offer_codes = OfferCodes(saved)
         self._keyless_count = self._unspent_count = 0
+        self._shared_level: int | None = None
         self._planned_checkout_count = self.traffic.checkout_count
         self._store_tag = compute_store_tag(store_id)
         self._applied: tuple[Catalogue, SegmentModel | None] | None = None
@@ -316,10 +318,12 @@ class Decider:
                 accepts_keyless=self._shared.can_add_decision(None, now_s),
                 earliest_seal_s=earliest_seal_s + offset_s,
                 report_lag_s=report_lag_s,
+                has_levels=self._has_levels and not self._is_masking,  # A cohort adds up the runs of all levels.
                 view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
             )
             self._planned_checkout_count, self._keyless_count, self._unspent_count = self.traffic.checkout_count, 0, 0
             action = self._planner.advance(status)
+            self._shared_level = self._planner.match_level
             if action is None:
                 return None
             decisions = self._shared.take_decisions()
@@ -386,7 +390,10 @@ class Decider:
         shared = None if is_private or self._is_holdout else self._draw_shared_decision(customer_key, now_s, campaign_s)
         is_shared = shared is not None and (eligible_offer_ids is None or shared.offer_id in eligible_offer_ids)
         if (levels := checkout.match_levels) is not None:
+            self._has_levels = True
             self._learner.sample_levels(levels, eligible_offer_ids)
+        if shared is not None and self._shared_level is not None:
+            is_shared &= get_match_level(levels, shared.offer_id) == self._shared_level
         offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids, levels)
         decision = self._add_decision(offer_id, now_s, is_shared, levels)
         if shared is not None:

@@ -14,6 +14,8 @@ from fedbandit.learning.estimation.fit import Fit
 
 _LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
 _LEVEL_COUNT = 32
+MATCHED_SHARE = 0.7
+"""Of the variance between customers. Levels cut off its tails, which a logistic distribution has."""
 _EXPLOITED_SPREAD_SHARE = 1 / 3
 
 
@@ -43,12 +45,15 @@ class RevenueSummary(NamedTuple):
 def summarize_revenue(
     fit: Fit, log_rate: FloatArray, served_shares: FloatArray, checkouts_per_s: FloatArray
 ) -> RevenueSummary:
-    log_revenue, eligible_shares = log_rate + np.log(fit.offers.values), fit.eligibility.shares
+    # With match levels, an offer's revenue also differs between customers, and private decisions use that.
+    matched_variance = MATCHED_SHARE * fit.levels.customer_variance if fit.levels else 0.0
+    revenue, eligible_shares = np.exp(log_rate) * fit.offers.values, fit.eligibility.shares
+    log_revenue = np.log(revenue) - matched_variance / 2
     presence = served_shares * eligible_shares
     spread, error = fit.structure.spread, fit.paths.offer_variance + fit.paths.segment_variance
-    scale = _LOGISTIC_SCALE * np.sqrt(spread + error + constants.CELL_VARIANCE)
+    scale = _LOGISTIC_SCALE * np.sqrt(spread + error + matched_variance + constants.CELL_VARIANCE)
     levels = _create_levels(log_revenue, presence, float(scale.max(where=presence > 0, initial=0.01)))
-    revenue, lowest, steps = np.exp(log_revenue), np.exp(levels[0]), np.exp(levels) * (levels[1] - levels[0])
+    lowest, steps = np.exp(levels[0]), np.exp(levels) * (levels[1] - levels[0])
 
     above, none_above = _compare_offers(levels, log_revenue, scale, presence)
     hazards = presence * above * (1 - above) / (scale * (1 - presence * above))
@@ -56,13 +61,14 @@ def summarize_revenue(
     density = (hazards * other_hazards * none_above * steps).sum(axis=0)
 
     # Stores cannot use the chain's errors, and they find only a part of their own differences.
-    scale = _LOGISTIC_SCALE * np.sqrt(_EXPLOITED_SPREAD_SHARE * spread + constants.CELL_VARIANCE)
+    scale = _LOGISTIC_SCALE * np.sqrt(_EXPLOITED_SPREAD_SHARE * spread + matched_variance + constants.CELL_VARIANCE)
     above, none_above = _compare_offers(levels, log_revenue, scale, presence)
     best_revenue = ((1 - none_above) * steps).sum(axis=0) + lowest * (1 - none_above[0]) + 1e-30
     shortfall = ((1 - none_above / (1 - presence * above)) * (1 - above) * steps).sum(axis=0)
     shortfall += np.maximum(lowest - revenue, 0.0) * (1 - none_above[0])
     regret = eligible_shares * (shortfall + constants.MIN_COST_SHARE * best_revenue)
-    return RevenueSummary(checkouts_per_s[:, None], best_revenue, revenue, regret, density / best_revenue)
+    density /= best_revenue * (1 + matched_variance)  # A store then learns more offers' means by itself.
+    return RevenueSummary(checkouts_per_s[:, None], best_revenue, revenue, regret, density)
 
 
 def _create_levels(log_revenue: FloatArray, presence: FloatArray, scale: float) -> FloatArray:

@@ -19,6 +19,7 @@ from fedbandit.learning.estimation.cycles import Cycles
 from fedbandit.learning.estimation.delays import Delays, create_delays, fit_delays
 from fedbandit.learning.estimation.eligibility import Eligibility
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription
+from fedbandit.learning.estimation.match_levels import LevelFit
 from fedbandit.learning.estimation.misfit import Predictions, limit_misfit, limit_patterns
 from fedbandit.learning.estimation.paths import (
     Counts,
@@ -56,6 +57,9 @@ class Fit:
     delay_row_counts: tuple[int, int] = (-1, -1)
     """All rows and the anchors' rows in the last fit of `delays`."""
     prepared: PreparedTable | None = None
+    prepared_levels: PreparedTable | None = None
+    levels: LevelFit | None = None
+    """None while no store is known to pass match levels."""
     demand_history: DemandHistory = field(default_factory=DemandHistory)
     availability: Availability = NO_AVAILABILITY
     """Of the rows of the last fit."""

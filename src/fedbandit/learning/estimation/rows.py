@@ -10,7 +10,7 @@ from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDesc
 from fedbandit.learning.estimation.paths import OfferPrior
 from fedbandit.learning.estimation.trust import TimeClaims, compute_trust, find_time_claims
 from fedbandit.learning.view import delay
-from fedbandit.learning.view.demand import MAX_RUN_LENGTH
+from fedbandit.learning.view.demand import MAX_RUN_LENGTH, get_slot_levels
 from fedbandit.learning.view.prior import center_log_values, get_initial_log_rates
 from fedbandit.privacy.budget import compute_noise_variance
 from fedbandit.protocol.catalogue import Catalogue
@@ -107,21 +107,26 @@ class PreparedTable(NamedTuple):
 
 
 def prepare_table(
-    table: EvidenceTable, offers: Offers, chain: ChainDescription, previous: PreparedTable | None
+    table: EvidenceTable,
+    offers: Offers,
+    chain: ChainDescription,
+    previous: PreparedTable | None,
+    names_levels: bool = False,
 ) -> PreparedTable:
     """Keep the trusted rows of `offers`, so that other rows affect only how full their panels are.
 
     If `table` only appends to the previous one, the work is limited to the slots of the new rows. A change inside
     earlier rows, such as a store's new segment, is not detected, so `previous` must then be None.
+    `names_levels` selects the runs that name a match level. The others are a sample of all customers.
     """
     previous = previous if previous is not None and _is_extension(table, offers, previous) else None
     if previous is not None and len(previous.table) == len(table):
         return PreparedTable(table, offers, previous.rows)
-    claims = find_time_claims(table, chain)
+    claims, is_selected = find_time_claims(table, chain), (get_slot_levels(table["slot_id"]) >= 0) == names_levels
     if previous is None or claims != find_time_claims(previous.table, chain):
-        return PreparedTable(table, offers, _select_rows(table, np.ones(len(table), bool), offers, chain, claims))
+        return PreparedTable(table, offers, _select_rows(table, is_selected, offers, chain, claims))
     slot_ids = np.unique(table["slot_id"][len(previous.table) :])
-    changed = _select_rows(table, np.isin(table["slot_id"], slot_ids), offers, chain, claims)
+    changed = _select_rows(table, is_selected & np.isin(table["slot_id"], slot_ids), offers, chain, claims)
     is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
     columns = (np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
     return PreparedTable(table, offers, Rows._make(columns))

@@ -6,7 +6,7 @@ the checkouts.
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated, Literal
 
 import msgspec
@@ -18,7 +18,14 @@ from fedbandit.learning.store import sharing
 from fedbandit.learning.store.downloads import DownloadIntervals
 from fedbandit.learning.store.migrations import migrate_plan_times
 from fedbandit.learning.store.sharing import SharingPolicy, split_cost
-from fedbandit.learning.view.demand import MAX_DEMAND_COUNT, MAX_RUN_COUNT, MAX_RUN_LENGTH, compute_store_key
+from fedbandit.learning.view.demand import (
+    FIRST_LEVEL_INDEX,
+    MAX_DEMAND_COUNT,
+    MAX_RUN_COUNT,
+    MAX_RUN_LENGTH,
+    compute_store_key,
+    get_slot_levels,
+)
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import HOUR_S
@@ -49,6 +56,7 @@ class SharingStatus:
         unspent_count: Those whose key could contribute.
         accepts_keyless: False once the unsealed increment takes no more keyless decisions, as after a restart.
         report_lag_s: Terminals may still hold reports from this long ago, so a seal is later by as much.
+        has_levels: Whether the store serves the demands of match levels.
     """
 
     now_s: float
@@ -64,6 +72,7 @@ class SharingStatus:
     unspent_count: int = 0
     accepts_keyless: bool = True
     report_lag_s: float = 0.0
+    has_levels: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,6 +145,12 @@ class StorePlanner:
         """Whether a new model may end the delay that `draw_download_delay_s` last returned."""
         return self._downloads.can_download_early
 
+    @property
+    def match_level(self) -> int | None:
+        """The only level that the present plan serves. A customer with another one is treated as ineligible."""
+        level = int(get_slot_levels(self._policy.slot_id)[0])
+        return None if level < 0 else level
+
     def set_model(self, model: SegmentModel | None, catalogue: Catalogue) -> None:
         self._model, self._catalogue, self._has_new_model = model, catalogue, True
         self._idle_span_s = (0.0, 0.0)
@@ -183,7 +198,7 @@ class StorePlanner:
             return None
         offer_ids = tuple(offer_id for offer_id in self._plan_offer_ids if status.shared_counts.get(offer_id))
         self.cancel_plan()
-        return Seal(offer_ids, *split_cost(self.cost), int(self._policy.slot_id[0]))
+        return Seal(offer_ids, *split_cost(self.cost, self.match_level is not None), int(self._policy.slot_id[0]))
 
     def cancel_plan(self) -> None:
         self._policy.end_plans(_STORE)
@@ -279,6 +294,8 @@ class StorePlanner:
             or self._idle_span_s[0] <= now_s < self._idle_span_s[1]
         ):
             return
+        if not status.has_levels:
+            model = replace(model, demands=model.demands[:FIRST_LEVEL_INDEX])
         self._idle_span_s = now_s, policy.find_next_draw_s(0, model.demands, now_s)
         if now_s < self._idle_span_s[1]:
             return

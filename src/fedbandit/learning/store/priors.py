@@ -54,6 +54,7 @@ class StorePriors(NamedTuple):
     """By time bin, the rate over that of the last bin."""
     cycle_loadings: Table
     cycle_profile: Table
+    level_counts: Table
     bin_start_s: FloatArray
     time_s: FloatArray
     stale_s: FloatArray
@@ -88,6 +89,7 @@ class StorePriors(NamedTuple):
             _pad_rows(np.exp(prior.log_path - prior.log_path[-1]), MAX_TIME_BIN_COUNT),
             _pad_rows(prior.cycle_loadings, MAX_CYCLE_COUNT),
             _pad_rows(prior.cycle_profile, MAX_CYCLE_COUNT).T,
+            prior.level_counts,
         )
         bin_start_s = np.full(MAX_TIME_BIN_COUNT, np.inf)
         bin_start_s[: len(prior.bin_start_s)] = prior.bin_start_s

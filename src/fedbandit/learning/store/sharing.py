@@ -26,6 +26,8 @@ MAX_KEYLESS_SPAN_S = 12 * HOUR_S
 """Of the keyless decisions in one increment. The privacy guarantee for daily visitors depends on it."""
 MAX_PLAN_S = 0.8 * DAY_S
 """A plan that starts in the morning does not take a few more decisions after the night, which would delay its seal."""
+LEVEL_COUNT_COST_SHARE = 0.2
+"""Few customers have a high match level, so the count of a run that names it needs more of the budget."""
 RATE_MEMORY_S = HOUR_S
 MIN_DEADLINE_S = 30.0
 MIN_OBSERVED_CHECKOUT_COUNT = 5
@@ -103,7 +105,8 @@ class SharingPolicy:
         rates = usable_share * (checkouts + 1) / (duration_s + 1)
         can_start = (self.allowance[stores] > 0) & (has_keyless_budget | ~is_final)
         can_start &= self.checkout_count[stores] >= MIN_OBSERVED_CHECKOUT_COUNT
-        for index, demand in sorted(enumerate(demands), key=lambda item: item[0] < lottery.FIRST_ANCHOR_INDEX):
+        anchor_indexes = range(lottery.FIRST_ANCHOR_INDEX, lottery.FIRST_LEVEL_INDEX)
+        for index, demand in sorted(enumerate(demands), key=lambda item: item[0] not in anchor_indexes):
             if not demand.is_open(now_s):
                 continue
             slot_ids = demand.get_slot_ids(self._store_keys[stores], now_s, index)
@@ -265,7 +268,7 @@ def may_start_plan(view_age_s: Number, seal_delay_s: Number) -> BoolArray:
     return np.asarray((view_age_s <= MAX_VIEW_AGE_S) & (seal_delay_s <= MAX_SEAL_DELAY_S))
 
 
-def split_cost(cost: int) -> tuple[int, int]:
+def split_cost(cost: int, names_level: bool = False) -> tuple[int, int]:
     """Return the parts of an increment's `cost` that noise its counts and its sums."""
-    count_cost = max(1, int(constants.COUNT_COST_SHARE * cost))
+    count_cost = max(1, int((LEVEL_COUNT_COST_SHARE if names_level else constants.COUNT_COST_SHARE) * cost))
     return count_cost, cost - count_cost

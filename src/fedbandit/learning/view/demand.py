@@ -13,12 +13,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT
 
 KeyArray = NDArray[np.uint64]
 
-MAX_DEMAND_COUNT = 4
 FIRST_ANCHOR_INDEX = 2
 """The demands from this index on are anchors: each member waits for all of `wait_s`, whatever later views say."""
+FIRST_LEVEL_INDEX = 4
+"""From this index on, each demand's runs serve only the customers with one match level, from level 0 up."""
+MAX_DEMAND_COUNT = FIRST_LEVEL_INDEX + MATCH_LEVEL_COUNT
 _ANCHOR_SHIFT = 48
 MAX_RUN_COUNT = 64
 MAX_RUN_LENGTH = 20_000
@@ -101,6 +104,12 @@ def get_round_slot_id(start_s: float, slot_exponent: int) -> int:
 
 def is_anchor_slot(slot_ids: IntArray) -> BoolArray:
     return slot_ids >> _ANCHOR_SHIFT > 0
+
+
+def get_slot_levels(slot_ids: IntArray) -> IntArray:
+    """Return the match level that each slot's runs name, or -1."""
+    levels = (slot_ids >> _ANCHOR_SHIFT) - (FIRST_LEVEL_INDEX + 1 - FIRST_ANCHOR_INDEX)
+    return np.where((levels >= 0) & (levels < MATCH_LEVEL_COUNT), levels, -1)
 
 
 def get_slot_spans_s(slot_ids: IntArray) -> tuple[FloatArray, FloatArray]:

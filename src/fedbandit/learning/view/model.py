@@ -23,7 +23,7 @@ from fedbandit.learning.view.demand import FIRST_ANCHOR_INDEX, MAX_DEMAND_COUNT,
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, Prior
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.limits import MAX_OFFER_COUNT, Seconds
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_OFFER_COUNT, Seconds
 
 FORMAT_VERSION: Literal[6] = 6
 MIN_DOWNLOAD_INTERVAL_S = 5.0
@@ -37,7 +37,7 @@ class SegmentModel:
     """Ascending. The arrays of `prior` and `demands` follow them."""
     prior: Prior
     demands: tuple[Demand, ...]
-    """Probes, the survey, and anchors. A store serves anchors first, and otherwise follows this order."""
+    """Probes, the survey, anchors, and match levels. A store serves anchors first, and otherwise follows this order."""
     download_interval_s: float
 
     def get_prior(self, offer_numbers: IntArray, default: Prior) -> Prior:
@@ -111,6 +111,7 @@ _DELAY_SCALES = {
     "delay_shape": _Scale(0.1, 8.0, 0.1),
     "delay_size": _Scale(0.5, 1000.0, 0.3),
 }
+_LEVEL_COUNT = _Scale(0.01, 1e4, 0.04, has_zero=True)
 _Fraction = Annotated[float, Meta(ge=0, le=1)]
 
 
@@ -144,6 +145,8 @@ class _WireModel(msgspec.Struct, frozen=True, array_like=True):
     """The same for `_DELAY_SCALES`. Release 0.3 wrote none."""
     anchors: Annotated[list[_WireDemand], Meta(max_length=MAX_DEMAND_COUNT - FIRST_ANCHOR_INDEX)] = []
     anchor_columns: bytes = b""
+    level_columns: bytes = b""
+    """`Prior.level_counts`, unless all are 0."""
 
 
 def _compress_columns(columns: Iterable[IntArray]) -> bytes:
@@ -207,6 +210,7 @@ def encode_model(model: SegmentModel) -> bytes:
             _compress_columns(scale.quantize(getattr(prior, name)) for name, scale in _DELAY_SCALES.items()),
             wire_demands[FIRST_ANCHOR_INDEX:],
             _compress_columns(anchor_codes),
+            _compress_columns([_LEVEL_COUNT.quantize(prior.level_counts)]) if prior.level_counts.any() else b"",
         )
     )
 
@@ -233,6 +237,10 @@ def decode_model(data: bytes) -> SegmentModel:
     if wire.delay_columns:
         codes = _decompress_columns(wire.delay_columns, dict.fromkeys(_DELAY_SCALES, (count,)))
         arrays |= {name: scale.restore(codes[name]) for name, scale in _DELAY_SCALES.items()}
+    arrays["level_counts"] = np.zeros(level_shape := (2, MATCH_LEVEL_COUNT, count))
+    if wire.level_columns:
+        codes = _decompress_columns(wire.level_columns, {"level_counts": level_shape})
+        arrays["level_counts"] = _LEVEL_COUNT.restore(codes["level_counts"])
     columns = zip(wire.demands + wire.anchors, *(arrays.pop(name) for name in demands.OFFER_FIELDS), strict=True)
     decoded_demands = tuple(
         Demand(**msgspec.structs.asdict(each), **dict(zip(demands.OFFER_FIELDS, rows, strict=True)))

@@ -13,6 +13,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT
 
 MAX_TIME_BIN_COUNT = 26
 MAX_FACTOR_COUNT = 8
@@ -37,6 +38,7 @@ class Prior:
         cycle_loadings: One row per cycle.
         delay_median_share, delay_shape: The mean distribution of the delays, for `delay.compute_mean_share`.
         delay_size: The reports that this mean stands for in a store, for `delay.compute_relative_variance`.
+        level_counts: By match level, the chain's redemptions, and then those expected at the offer's mean rate.
         level_variance: The variance of the effect that is common to a store's offers.
         drift_variance_per_day: Of the change in a store's rates that the path does not show.
         level_drift_variance_per_day: The same for the change that is common to its offers.
@@ -59,6 +61,7 @@ class Prior:
     delay_median_share: FloatArray
     delay_shape: FloatArray
     delay_size: FloatArray
+    level_counts: FloatArray
     level_variance: float
     drift_variance_per_day: float
     level_drift_variance_per_day: float
@@ -87,6 +90,7 @@ OFFER_FIELDS = (
     "loadings",
     "cycle_loadings",
     *DEFAULT_DELAY,
+    "level_counts",
 )
 
 
@@ -134,5 +138,6 @@ def create_default_prior(values: FloatArray, prior_rates: FloatArray, time_s: fl
         rise_hazard_per_day=constants.STORE.rise_hazard_per_day,
         tail_share=constants.TAIL_SHARE,
         is_from_view=False,
+        level_counts=np.zeros((2, MATCH_LEVEL_COUNT, len(values))),
         **create_default_delays(len(values)),
     )

@@ -10,6 +10,7 @@ from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.learning.store.downloads import DOWNLOAD_BURST, MAX_DOWNLOADS_PER_DAY
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, SharingPolicy, may_start_plan, split_cost
+from fedbandit.learning.view.demand import FIRST_LEVEL_INDEX, get_slot_levels
 from fedbandit.learning.view.model import MIN_DOWNLOAD_INTERVAL_S, SegmentModel
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
@@ -101,7 +102,8 @@ class FederatedLearner(Learner):
         report_s = self._rng.uniform(start_s[owners], end_s[owners]) + draw_delays_s(
             len(owners), self._settings, self._rng
         )
-        count_cost, sum_cost = split_cost(self.coordinator.budget_limit)
+        costs = np.array([split_cost(self.coordinator.budget_limit, names_level) for names_level in (False, True)])
+        count_cost, sum_cost = costs[(get_slot_levels(policy.slot_id[store]) >= 0).astype(int)].T
         trading_s = now_s - self._first_checkout_s[store]
         rows = create_evidence_table(
             store_index=store,
@@ -220,7 +222,13 @@ class FederatedLearner(Learner):
         row, run = np.nonzero(added)
         store = stores[row]
         outcomes = self.population.run_shared_decisions(
-            step, store, policy.offers[store, run], added[row, run], rate_factors[row], keyless_share[row]
+            step,
+            store,
+            policy.offers[store, run],
+            added[row, run],
+            rate_factors[row],
+            keyless_share[row],
+            get_slot_levels(policy.slot_id[store]),
         )
         self._contributions[:, store, run] += (added[row, run], *outcomes)
 
@@ -231,9 +239,10 @@ class FederatedLearner(Learner):
             if len(self._views) > 200
             else self._views
         )
+        has_levels = step.customers.contexts is not None and self._settings.uses_match_levels
         for number in np.unique(numbers).tolist():
             members = stores[numbers == number]
-            demands = self._views[number].get_demands(offers)
+            demands = self._views[number].get_demands(offers)[: None if has_levels else FIRST_LEVEL_INDEX]
             self._policy.start_plans(members, demands, offers, self._has_keyless_budget[members], step.start_s)
 
     def _add_traffic(self, step: Step, stores: IntArray, byte_count: FloatArray | float) -> None:

@@ -29,6 +29,7 @@ class MatchParameters(NamedTuple):
     default_lifts: tuple[float, ...] = (1.0, 1.8, 3.2, 5.6)  # Without the catalogue's. Most labels are ordered so.
     scale_variance: float = 1.0  # Of a factor on all initial log lifts, over a hypothesis's `shared_variance`.
     catalogue_odds: float = 8.0  # Multiplies the odds of a hypothesis that expects the catalogue's lifts.
+    other_labels_odds: float = 0.1  # That the store's levels do not mean what the chain's do.
     drift_variance: float = 0.03  # Between an offer's present rate and its mean over the store's evidence.
     optimism: float = 0.7  # Scales the z-score with which an uncertain lift is explored.
     horizon_discount: float = 10.0  # Of an offer's horizon, per unit of variance between its customers' log lifts.

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.store import state as offer_layout
-from fedbandit.learning.store.likelihood import TINY, sum_offers
+from fedbandit.learning.store.likelihood import TINY, compute_log_marginal, compute_odds, sum_offers
 from fedbandit.learning.store.matching import state as layout
 from fedbandit.learning.store.matching.fit import Counts, Lifts, Likelihood, sum_levels
 from fedbandit.learning.store.matching.parameters import MatchParameters
@@ -17,6 +17,8 @@ from fedbandit.learning.store.state import Table
 from fedbandit.protocol.clock import DAY_S
 
 _POOLED_SAMPLE_COUNT = 4.0  # The samples that the shares over all offers stand for in one offer's.
+_STORE_LEVEL_VARIANCE = 0.05  # Of a store's shared log lift around the chain's.
+_OTHER_LEVEL_SIZE = 0.7  # The shape of their ratio's prior, if the store's levels mean something else.
 _MIN_SAMPLE_COUNT = 1e-3
 _ENDED_VIEW_VARIANCE = 10.0  # An ended offer is compared only with itself.
 
@@ -61,11 +63,18 @@ def refresh_lifts(
     )
     loadings = priors.loadings[slots, : priors.factor_count[slots].max()]
     view_variance = priors.variance[slots] + (loadings[:, 1:] ** 2).sum(axis=1) + parameters.drift_variance
+    common_variance = loadings[:, 0, 0] ** 2 + parameters.drift_variance
     counts = _collect_counts(cells, priors.rate[slots, None])
-    likelihood = Likelihood(counts, view_variance[:, None], parameters)
-    posterior = likelihood.infer_lifts(
-        initial_lifts + state.ended_forms, loadings[:, 0, 0] ** 2 + parameters.drift_variance
+    # The chain's counts show the lifts, and the store's own posterior gives their common factor.
+    chain_counts = priors.level_counts[slots, :, : cells.shape[2]].swapaxes(0, 1)
+    trust = _compute_chain_trust(counts, chain_counts, view_variance[:, None], common_variance, parameters)
+    chain_redeemed, chain_expected = chain_counts * trust
+    chain_count = chain_expected / refresh.rates[:, None]
+    counts = counts._replace(
+        redeemed=counts.redeemed + chain_redeemed, expected=counts.expected + chain_count * priors.rate[slots, None]
     )
+    likelihood = Likelihood(counts, view_variance[:, None], parameters)
+    posterior = likelihood.infer_lifts(initial_lifts + state.ended_forms, common_variance)
     lifts = np.exp(posterior.log_lifts)
     lifts /= sum_levels(counts.shares * lifts)
 
@@ -80,7 +89,7 @@ def refresh_lifts(
     table[offer_layout.PENDING] = np.maximum(table[offer_layout.PENDING] + total_change - mature_change, 0.0)
     cells[layout.LIFT] = lifts
 
-    factors = lifts * _compute_bonuses(table, posterior, counts.shares, lifts, decision_count, parameters)
+    factors = lifts * _compute_bonuses(table, posterior, counts.shares, lifts, decision_count + chain_count, parameters)
     # The more the lifts differ, the fewer checkouts can use what is learned about one offer.
     log_lifts = posterior.log_lifts - sum_levels(counts.shares * posterior.log_lifts)
     spread = (counts.shares * log_lifts**2).sum(axis=1).mean(axis=1, keepdims=True)
@@ -112,6 +121,25 @@ def _collect_counts(cells: Table, rates: Table) -> Counts:
     samples = samples + pooled * (_POOLED_SAMPLE_COUNT / sum_levels(pooled))
     expected = np.maximum(cells[layout.MATURE_COUNT], redeemed) * rates
     return Counts(redeemed, expected, samples / sum_levels(samples), cells[layout.LIFT])
+
+
+def _compute_chain_trust(
+    counts: Counts, chain_counts: Table, view_variance: Table, common_variance: Table, parameters: MatchParameters
+) -> Table:
+    """Return the weight of the chain's counts, from the odds that the store's levels mean something else.
+
+    It falls exponentially, because even a small part of so many counts would keep the store from testing its levels.
+    """
+    chain_redeemed, chain_expected = chain_counts
+    expected = counts.expected * (chain_redeemed + 1.0) / (chain_expected + 1.0)
+    weight = chain_redeemed / (chain_redeemed + 2.0 + expected * (1.0 + view_variance * chain_redeemed))
+    redeemed, expected = sum_offers(weight * counts.redeemed), sum_offers(weight * expected)
+    size = 1.0 / (common_variance[:, None, None] + _STORE_LEVEL_VARIANCE)
+    scores = compute_log_marginal(redeemed, expected, _OTHER_LEVEL_SIZE) - compute_log_marginal(
+        redeemed, expected, size
+    )
+    trust: Table = compute_odds(-parameters.other_labels_odds * compute_odds(sum_levels(scores)))
+    return trust
 
 
 def _mature_decisions(cells: Table, reported_shares: Table) -> None:

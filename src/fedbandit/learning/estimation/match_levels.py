@@ -1,0 +1,100 @@
+"""The rate of each match level and offer, from the runs that name one level.
+
+Such a run's count is its customers with that level, so its sum over its count is their rate. Stores get each cell's
+weighted counts, and fit the lifts themselves, because only they know their exact shares of the levels. The estimates
+here serve only to weigh the rows and to plan the demand.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedbandit.learning import constants
+from fedbandit.learning.arrays import FloatArray, sum_by_index
+from fedbandit.learning.estimation.rows import PreparedTable, Rows
+from fedbandit.learning.view.demand import get_slot_levels
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT
+
+MAX_CELL_COUNT = 60.0
+"""The redemptions that one cell stands for at most in a store, because stores differ."""
+_DEPARTURE_VARIANCES = np.array([0.002, 0.01, 0.04, 0.15, 0.5, 1.5])
+_SHARE_DEVIATION = 0.6  # Of an offer's share of a level, over the mean of all offers.
+_SHARED_LIFT_VARIANCE = 0.6
+_MIN_TRUSTED_ROWS = 2.5
+
+
+class LevelFit(NamedTuple):
+    """Arrays are by level and offer.
+
+    Attributes:
+        redeemed, expected: Weighted so that they behave like a Poisson count and its mean at the offer's mean rate.
+        lifts, variance: The posterior mean, and the variance of its logarithm.
+        shares: Of the checkouts.
+    """
+
+    redeemed: FloatArray
+    expected: FloatArray
+    lifts: FloatArray
+    variance: FloatArray
+    shares: FloatArray
+
+    @property
+    def customer_variance(self) -> float:
+        """The variance of a typical offer's log rate between customers, as far as stores can find it."""
+        shares, log_lifts = self.shares / self.shares.sum(axis=0), np.log(self.lifts)
+        log_lifts -= (shares * log_lifts).sum(axis=0)
+        return float((shares * (log_lifts**2 + (1 - shares) * self.variance)).sum(axis=0).mean())
+
+    def list_counts(self) -> FloatArray:
+        """Return the counts of `Prior.level_counts`."""
+        return np.array([self.redeemed, self.expected]) / (1 + self.expected * self.lifts / MAX_CELL_COUNT)
+
+
+def is_matching(prepared: PreparedTable) -> bool:
+    """Return whether stores pass match levels. Only those answer a level's demand."""
+    return bool(prepared.rows.trust.sum() > _MIN_TRUSTED_ROWS)
+
+
+def fit_levels(rows: Rows, rates: FloatArray, spread: FloatArray, mean_variance: FloatArray) -> LevelFit:
+    """`rates` is by row, the offer's reported mean rate. The variances of stores and of that mean are by offer."""
+    shape = MATCH_LEVEL_COUNT, len(spread)
+    cells = get_slot_levels(rows.slot_ids) * shape[1] + rows.offers
+
+    def sum_cells(values: FloatArray) -> FloatArray:
+        return sum_by_index(cells, values, *shape)
+
+    weight = rows.trust * rows.decisions / (rows.count_variance + 0.2 * rows.decisions + (0.01 * rows.decisions) ** 2)
+    counts, decisions = sum_cells(weight * rows.counts), sum_cells(weight * rows.decisions)
+    pooled = np.maximum((counts.sum(axis=1) + 2.5) / (decisions.sum(axis=1) + 10), 1e-4)[:, None]
+    size = (_SHARE_DEVIATION * pooled) ** -2
+    shares = np.clip((counts + size * pooled) / (decisions + size), 0.1 * pooled, 1.0)
+
+    lifts, variance = np.ones(shape), np.full(shape, _DEPARTURE_VARIANCES[-1])
+    for _ in range(4):
+        rate, row_counts = np.minimum(rates * lifts.flat[cells], 1.0), shares.flat[cells] * rows.decisions
+        mean = rate * row_counts + 1e-12
+        row_variance = mean + rows.sum_variance + rate**2 * rows.count_variance + spread[rows.offers] * mean**2
+        weight = rows.trust * mean / row_variance
+        # A faulty store's row can be only so far from the others of its cell.
+        limit = constants.RESIDUAL_LIMIT * np.sqrt(row_variance + variance.flat[cells] * mean**2)
+        count_limit = constants.RESIDUAL_LIMIT * np.sqrt(rows.count_variance + row_counts + (0.2 * row_counts) ** 2)
+        redeemed = np.maximum(sum_cells(weight * np.clip(rows.sums, mean - limit, mean + limit)), 0.0)
+        expected = sum_cells(weight * rates * np.clip(rows.counts, row_counts - count_limit, row_counts + count_limit))
+        expected = np.maximum(expected, 0.3 * sum_cells(weight * rates * row_counts))
+        lifts, variance = _infer_lifts(redeemed, expected, lifts, mean_variance)
+    return LevelFit(redeemed, expected, lifts, variance, shares)
+
+
+def _infer_lifts(
+    redeemed: FloatArray, expected: FloatArray, lifts: FloatArray, mean_variance: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Shrink each cell towards its level's shared lift, by a variance that all cells estimate."""
+    damping, size = 1 / (1 + 0.1 * expected * lifts), 1 / _SHARED_LIFT_VARIANCE
+    shared = (((damping * redeemed).sum(axis=1) + size) / ((damping * expected).sum(axis=1) + size))[:, None]
+    mean = expected * shared
+    variances = mean + mean**2 * (_DEPARTURE_VARIANCES[:, None, None] + mean_variance) + 1.0
+    scores = -0.5 * ((redeemed - mean) ** 2 / variances + np.log(variances)).sum(axis=(1, 2))
+    departure_size = np.exp(-np.average(np.log(_DEPARTURE_VARIANCES), weights=np.exp(scores - scores.max())))
+    lifts = (redeemed + departure_size) / (expected + departure_size / shared)
+    prior_variance = 1 / departure_size + 1 / (size + (damping * mean).sum(axis=1, keepdims=True))
+    return lifts, 1 / (1 / prior_variance + expected * lifts)
