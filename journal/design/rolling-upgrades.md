@@ -9,7 +9,7 @@ cluster an old replica would have applied part of a command and diverged. A pilo
 
 The state has a `cluster_version`. Records and snapshots carry it as their format, instead of the release's own highest one.
 Rules already read their record's format, so a new release applies the old rules until `upgrade finalize` logs the new version.
-The command checks that every replica and gateway serves with one release. The replica that logs it checks only its own,
+The command checks that every replica and gateway serves with one release, and that `replica_urls` reaches every replica. The replica that logs it checks only its own,
 because a replica can go back between any check and the commit; one that cannot read the new version stops and says so.
 
 **What the next release must do**
@@ -49,6 +49,9 @@ An independent tester (a model) found three gaps, each now with a test in `tests
   the previous `replica.toml` is overwritten. Keeping the marker in `replace` would give every later replacement one, so
   `replicas cancel-growth` undoes the step instead.
 - A replica on a loopback address could convert its log for members that cannot reach it.
+
+An image of the whole machine from before the growth still serves alone, because nothing on it knows of the others and a single
+replica has no control port on which they could say so. A store's witness stops it, and `status` fails while it runs.
 
 The running replica keeps serving until both others answer with their markers, so the order of the operator's steps does not matter.
 Its log always has the epoch 1, which the new replicas can know without asking. The state keeps its own epoch.

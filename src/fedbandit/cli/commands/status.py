@@ -40,6 +40,7 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     deadline_s = time.monotonic() + timeout_s
     reports = wait_for_replicas(session.client, timeout_s)
     print_replicas(reports)
+    _check_single_log(reports)
     if gateways := combine_gateways(reports):
         click.echo()
         print_gateways(gateways)
@@ -118,6 +119,16 @@ def _print_budget_warning(chain: schema.ChainStatus) -> None:
         click.echo(
             f"Warning: {store_count:,} stores have another limit or period in their store.toml, and the stricter one "
             "binds; see `stores list --condition budget-differs`. Run `stores write-configs`, and deliver the files."
+        )
+
+
+def _check_single_log(reports: Sequence[ReplicaReport]) -> None:
+    """A machine image from before the growth has the embedded log and a replica.toml that names no other replica."""
+    names_by_count = {report.status.replica_count: report.status.name for report in reports if report.status}
+    if 1 in names_by_count and max(names_by_count) > 1:
+        raise click.ClickException(
+            f"{names_by_count[1]} serves alone from a copy that predates the growth, and what it accepts is lost; "
+            "stop it, copy its replica.toml from the deployment directory, start it, and repeat the changes since"
         )
 
 
