@@ -26,6 +26,7 @@ from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.protocol.view import KnownSections
+from fedbandit.replication.state_machine import FORMAT_VERSION
 from fedbandit.server.http import hash_token
 from tests.aggregator.harness import MASK, InMemoryAggregator, InMemoryDriver
 from tests.coordinator.harness import INTERVAL_S, START_S, InMemoryCoordinator, seal_increment
@@ -65,6 +66,7 @@ def draw_change(source):
             changes.AddUser(source.choice("xy"), "editor", token_hash),
             changes.RemoveUser(source.choice("xy")),
             changes.SetGateway(store_id, source.choice([None, Gateway("https://gateway.invalid", token_hash)])),
+            changes.FinalizeUpgrade(FORMAT_VERSION),
             changes.SetStoreUrls((f"https://{store_id}.invalid",)),
         ]
     )
