@@ -160,6 +160,8 @@ def test_command_line_of_a_user_needs_only_that_file(chain, tmp_path):
     rows = [(row["id"], row["field"], row["new"]) for row in csv.DictReader(text.splitlines())]
     assert rows == [("'=Zoë/..", "role", "editor"), ("'=Zoë/..", "token_hash", "(secret)")]
     assert not list_changes(chain, "--end", "2020-01-01")
+    assert list_changes(chain, "--user", "Editor", "--id", "apple") == [entry]
+    assert "update_offers" in chain.run_command("changes", "list", "--action", "pause", exit_code=1)
 
 
 @pytest.mark.slow

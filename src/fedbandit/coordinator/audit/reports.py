@@ -2,18 +2,22 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterator
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta
 
 from fedbandit.coordinator.audit.differences import Difference
 from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail, Interface
+from fedbandit.coordinator.operator_changes.changes import Change
+from fedbandit.coordinator.users.user_changes import normalize_name
+from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_TIME_S, Count, Seconds
 from fedbandit.spreadsheets.time_cells import format_offer_time, format_time
 
 ENTRIES_PER_STEP = 500
 DIFFERENCES_PER_STEP = 200
+ACTIONS = sorted(["restore", *(str(each.__struct_config__.tag) for each in get_args(Change))])
 
 _DECODER = msgspec.json.Decoder(Difference)
 _UNITS_PER_SECOND = {
@@ -76,6 +80,9 @@ class ChangeRow(msgspec.Struct, frozen=True, gc=False):
 
 async def select_entries(trail: AuditTrail, query: AuditQuery) -> list[AuditEntry]:
     """Return them oldest first."""
+    if query.action not in (None, *ACTIONS):
+        raise InputError(f"action {query.action!r:.100} is not one of {', '.join(ACTIONS)}")
+    user_name = None if query.user is None else normalize_name(query.user)
     selected: list[AuditEntry] = []
     before = None if query.before_epoch is None else (query.before_epoch, query.before_number)
     start_ms, end_ms = 1000 * (query.start_s or 0), 1000 * (MAX_TIME_S if query.end_s is None else query.end_s)
@@ -83,7 +90,7 @@ async def select_entries(trail: AuditTrail, query: AuditQuery) -> list[AuditEntr
         if index % ENTRIES_PER_STEP == 0 or entry.overflow:
             await asyncio.sleep(0)
         if (
-            query.user in (None, entry.user)
+            (user_name is None or user_name == normalize_name(entry.user))
             and query.action in (None, entry.action)
             and start_ms <= entry.time_ms < end_ms
             and (before is None or entry.key < before)
