@@ -46,6 +46,12 @@ def redeem_on_a_later_open_day(offers, decision_s, seal_s):
     return stats.lognorm(0.5, scale=DAY_S).cdf(open_s - decision_s)
 
 
+def redeem_on_a_weekly_visit(offers, decision_s, seal_s):
+    """A fifth of the redemptions come within days, and then none until the customers' next two visits."""
+    days = (seal_s - decision_s) / DAY_S
+    return 0.2 * stats.expon.cdf(days / 2) + 0.6 * stats.norm.cdf(days, 7, 0.5) + 0.2 * stats.norm.cdf(days, 14, 0.5)
+
+
 SCENARIOS = {
     "immediate": Scenario(delay_by(1e-3, 0.1), 30.0, 2 * DAY_S, 2 * HOUR_S),
     "immediate-in-a-long-window": Scenario(delay_by(1e-3, 0.1), 7 * DAY_S, 10 * DAY_S, 6 * HOUR_S),
@@ -62,6 +68,8 @@ SCENARIOS = {
     "one-partly-late-offer": Scenario(delay_by(9 * HOUR_S, 0.01, [0], 0.4), DAY_S / 2, 2 * DAY_S, HOUR_S),
     "one-offer-becomes-slow": Scenario(delay_by(4 * HOUR_S, 0.01, [0], 0, 3 * DAY_S), DAY_S / 2, 7 * DAY_S, 3 * HOUR_S),
     "delay-of-a-week": Scenario(delay_by(7 * DAY_S, 0.5), 30 * DAY_S, 42 * DAY_S, DAY_S),
+    "window-of-the-median-delay": Scenario(delay_by(2 * DAY_S, 1.0), 2 * DAY_S, 21 * DAY_S, 12 * HOUR_S),
+    "weekly-visits": Scenario(redeem_on_a_weekly_visit, 21 * DAY_S, 35 * DAY_S, DAY_S),
     "nightly-imports": Scenario(import_nightly, 2 * DAY_S, 5 * DAY_S, 2 * HOUR_S, {"open_s": 12 * HOUR_S}),
 }
 

@@ -99,8 +99,9 @@ def test_cold_fit_does_not_give_fast_offers_the_delay_of_slow_ones(slow_offers):
 
 
 @pytest.mark.slow
-def test_cold_fit_beside_a_slow_offer_is_accurate_for_every_seed():
-    for seed in range(32):
+@pytest.mark.parametrize("first_seed", range(0, 32, 4))
+def test_cold_fit_beside_a_slow_offer_is_accurate_for_every_seed(first_seed):
+    for seed in range(first_seed, first_seed + 4):
         check_cold_rates_of_fast_offers([0], seed)
 
 
@@ -150,7 +151,11 @@ def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
     runs = [late_scenarios.record_ratios(name, seed) for seed in (100, 101)]
     assert np.mean([late_scenarios.compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs]) >= 0.9
     for _, lower, rates, upper in runs:
-        is_precise = rates[-1, 0] == pytest.approx(1, abs=0.35) and upper[-1, 0] < 4 * lower[-1, 0]
-        if name == "closed-days" and not is_precise:
-            pytest.xfail("closed days look like batches of reports, so open rows count little for a whole window")
-        assert is_precise
+        assert rates[-1, 0] == pytest.approx(1, abs=0.35) and upper[-1, 0] < 4 * lower[-1, 0]
+
+
+@pytest.mark.slow
+def test_rates_do_not_stay_low_after_closed_days():
+    runs = [late_scenarios.record_ratios("closed-days", seed) for seed in range(100, 104)]
+    rates = np.concatenate([each[ages_s > late_scenarios.CLOSED_S[1] + DAY_S] for ages_s, _, each, _ in runs])
+    assert np.mean(np.abs(np.log(rates)) < 0.4) > 0.9

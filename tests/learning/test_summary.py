@@ -40,6 +40,20 @@ def test_intervals_cover_the_planted_rates(mean_rate, wait_s, median_delay_s, ou
     assert np.mean(is_covered) > 0.85
 
 
+@pytest.mark.parametrize("mean_rate", 0.02 * np.exp(np.linspace(0, 0.25, 5)))
+def test_precise_evidence_of_immediate_redemptions_gives_narrow_intervals(mean_rate):
+    """The rates span one step of the delay fit's grid, and their place on it must not favour a late curve."""
+    chain, rng = describe_chain(1500, 4, START_S + 6 * DAY_S), np.random.default_rng(0)
+    times_s = chain.now_s - HOUR_S * np.array([140, 100, 70, 50, 26, 12, 5, 1.5, 0.1])
+    waits_s = np.geomspace(1, DAY_S, 1500)
+    rates = (mean_rate * rng.lognormal(0, 0.03) * np.ones((1500, 4)) for _ in times_s)
+    table = np.concatenate(
+        [draw_evidence(chain, *each, rng, wait_s=waits_s) for each in zip(rates, times_s, strict=True)]
+    )
+    summary = summarize_estimate(estimate_models(table, chain, None), chain)
+    assert (summary.upper < 1.3 * summary.lower).all()
+
+
 def test_offer_without_redemptions_reaches_zero_beside_offers_with_narrow_intervals():
     rates = np.array([0.0, 0.04, 0.04, 0.04, 0.04, 0.04])
     summary = summarize_rates(rates, DAY_S, np.random.default_rng(0))

@@ -27,8 +27,8 @@ class Curves(NamedTuple):
     """By curve and node."""
     prior: FloatArray
     is_within_window: BoolArray
-    is_partly_late: BoolArray
-    """Whether the curve has an immediate share, and the remainder arrives within the window."""
+    limit_weights: FloatArray
+    """Scale the probabilities in an interval's limits. Only the ladder can exclude a second wave after the window."""
 
     def compute_priors(self, window_s: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the probabilities by window and curve: at first, and after a change.
@@ -63,7 +63,9 @@ def _create_family(
     octave, shape, immediate = (each.ravel() for each in np.meshgrid(octaves, shapes, immediate_shares))
     is_truncated = bool(octaves.max() <= 0)
     weight = np.abs(np.gradient(octaves))[np.searchsorted(octaves, octave)]
-    if is_truncated:
+    if not is_truncated:
+        weight *= 1 + 4 * (octave < 2)  # A window is often a little too short.
+    else:
         offset = np.log(2) * octave - np.log(constants.DELAY_WINDOW_SHARE)
         weight *= np.exp(-(offset**2) / 2) + constants.DELAY_TAIL_DENSITY
     late = compute_log_logistic(np.log(2) * octave, shape, is_truncated)
@@ -78,7 +80,10 @@ def _create_curves(
     excess_probability: float,
 ) -> Curves:
     late = np.linspace(-5, 0, 5 * steps_per_octave + 1)
-    early, excessive = np.arange(-17.0, -5, 2 / steps_per_octave), np.linspace(1, _MAX_EXCESS_OCTAVES, 4 * len(shapes))
+    early, excessive = (
+        np.arange(-17.0, -5, 2 / steps_per_octave),
+        np.linspace(-1.5, _MAX_EXCESS_OCTAVES, 5 * len(shapes)),
+    )
     remainder = 1 - partial_probability - excess_probability
     within = [
         (np.ones((1, len(LOG_AGES))), np.array([0.375 * remainder])),
@@ -91,8 +96,8 @@ def _create_curves(
     ]
     shares, prior = (np.concatenate(each) for each in zip(*within, *beyond, strict=True))
     is_within_window = shares[:, WINDOW_NODE] == 1
-    is_partly_late = is_within_window & (np.arange(len(prior)) >= len(within[0][1]) + len(within[1][1]))
-    return Curves(np.log(np.maximum(shares, MIN_SHARE)), prior, is_within_window, is_partly_late)
+    limit_weights = np.where(np.arange(len(prior)) < len(prior) - len(beyond[1][1]), 1.0, 0.01)
+    return Curves(np.log(np.maximum(shares, MIN_SHARE)), prior, is_within_window, limit_weights)
 
 
 CLASS_CURVES = _create_curves(2, [1.2, 1.8, 3.0, 6.0, 20.0], [0.05, 0.12, 0.25, 0.4, 0.55, 0.75], 0.13, 0.07)

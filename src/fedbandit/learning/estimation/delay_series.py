@@ -18,23 +18,22 @@ from fedbandit.learning.estimation.delay_curves import (
 from fedbandit.learning.estimation.delay_residuals import refine_curves
 from fedbandit.learning.estimation.delay_smoother import LOG_RATES, RATE_STEP, Cells, Dynamics, Steps
 from fedbandit.learning.estimation.rows import Offers, Rows
+from fedbandit.learning.view.delay import normalize_log_weights
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 INTERVAL_SD = 1.96
 TAIL_PROBABILITY = 0.025
 PRIOR_CURVE = compute_central_curves(CLASS_CURVES.log_shares, CLASS_CURVES.prior[None])
-_PERIOD_LENGTHS_S = HOUR_S * 3.0 ** np.arange(8)
+_RECENT_LENGTHS_S = HOUR_S * np.array([1, 3, 8])
 _MIN_JUMP_PROBABILITY = 0.01
 """Of a rate between two periods."""
 _STOP_ODDS = 0.18
 """The end of all redemptions over a jump of the rate. Offers run out, and reports stop."""
 _CLASS_CHANGE_ODDS, _OFFER_CHANGE_ODDS = 3.0, 0.5
 """A new curve over a jump of the rate. Closed days delay all offers at once."""
-_CLASS_LIMIT_WEIGHTS = np.where(CLASS_CURVES.is_within_window, 1 + 2 * CLASS_CURVES.is_partly_late, 1e-6)
-_OFFER_LIMIT_WEIGHTS = np.append(1.0, OFFER_CURVES.is_within_window / constants.OWN_DELAY_PROBABILITY)
-_LIMIT_TAIL_PROBABILITY = 0.005
-"""An upper limit must hold also for the rare offer whose redemptions are late within the window. So there is a second
-one, with these weights on the curves and at this quantile."""
+_OWN_SHARES = np.geomspace(0.003, 0.9, 20)[:, None]
+_OFFER_TAIL_PROBABILITY = 0.005
+"""An upper limit must hold also for the rare offer whose redemptions are late."""
 _OFFER_VARIANCE = 1.0
 """Wide, because an unusual rate alone must not give an offer its own curve."""
 _OFFER_BLOCK_SIZE = 128
@@ -72,15 +71,26 @@ class Periods(NamedTuple):
 
 
 def choose_periods(rows: Rows, offers: Offers, now_s: float) -> Periods:
-    """Periods get longer towards the past, and one begins at the last change of a window."""
+    """The rows per period double towards the past, and a period begins at the last change of a window.
+
+    All but the newest are whole days, so that a daily import shows as variation within a period.
+    """
     change_s = np.full(len(offers.numbers), -np.inf)
     is_past = rows.window_classes != offers.window_classes[rows.offers]
     np.maximum.at(change_s, rows.offers[is_past], rows.times_s[is_past] + 1)
-    first_s = rows.times_s.min()
-    starts_s = np.append((now_s // _PERIOD_LENGTHS_S - 1) * _PERIOD_LENGTHS_S, change_s.max())
-    starts_s = np.append(first_s, np.unique(starts_s[starts_s > first_s]))
+    times_s = np.sort(rows.times_s)
+    counts = (constants.MIN_PANEL_SIZE * 2.0 ** np.arange(-1, 16)).astype(np.intp)
+    starts_s = np.concatenate(
+        [
+            times_s[-counts[counts < len(times_s)]] // DAY_S * DAY_S,
+            (now_s // _RECENT_LENGTHS_S - 1) * _RECENT_LENGTHS_S,
+            [change_s.max()],
+        ]
+    )
+    starts_s = np.append(times_s[0], np.unique(starts_s[starts_s > times_s[0]]))
     has_new_window = np.arange(len(starts_s))[:, None] == np.searchsorted(starts_s[:-1], change_s)
-    return Periods(starts_s, (starts_s + np.append(starts_s[1:], now_s)) / 2, has_new_window.astype(float))
+    ends_s = np.append(starts_s[1:], max(times_s[-1], starts_s[-1]))
+    return Periods(starts_s, (starts_s + ends_s) / 2, has_new_window.astype(float))
 
 
 class ClassFit(NamedTuple):
@@ -111,9 +121,9 @@ def fit_classes(cells: Cells, periods: Periods, classes: IndexArray, window_s: F
     joint = delay_smoother.smooth_states(cells, steps, log_shares, dynamics, rate_prior, priors)
     probabilities = np.vstack([joint.sum(axis=2, dtype=float), CLASS_CURVES.prior])
     curves = compute_central_curves(CLASS_CURVES.log_shares, probabilities)[indexes]
-    is_refined = np.ones(indexes.shape[1], bool)
+    is_refined, rates = np.ones(indexes.shape[1], bool), _sum_curves(joint, CLASS_CURVES.limit_weights)
     levels, errors, _ = _refine_series(
-        cells, periods, dynamics, rate_prior, _sum_curves(joint, _CLASS_LIMIT_WEIGHTS), curves, is_refined
+        cells, periods, dynamics, rate_prior, rates, curves, is_refined, TAIL_PROBABILITY
     )
     return ClassFit(curves, levels, probabilities[indexes[-1]], errors)
 
@@ -149,23 +159,40 @@ def fit_offers(cells: Cells, periods: Periods, class_curves: FloatArray, window_
         dynamics = periods.create_dynamics(steps, _OFFER_CHANGE_ODDS)
         priors = first_prior[steps.series], change_prior[steps.series]
         joint = delay_smoother.smooth_states(members, steps, log_shares, dynamics, rate_prior, priors)
-        parts.append((joint.sum(axis=2, dtype=float), _sum_curves(joint, _OFFER_LIMIT_WEIGHTS)))
-    (probabilities, rates), steps = map(np.concatenate, zip(*parts, strict=True)), delay_smoother.find_steps(cells)
+        own_rates = (
+            np.append(0.0, np.where(OFFER_CURVES.is_within_window, 1.0, CLASS_CURVES.limit_weights.min())) @ joint
+        )
+        parts.append((joint.sum(axis=2, dtype=float), joint[:, 0], own_rates))
+    probabilities, rates, own_rates = map(np.concatenate, zip(*parts, strict=True))
+    steps = delay_smoother.find_steps(cells)
+    rates = rates + own_rates * _fit_own_odds_ratio(probabilities[np.unique(steps.series, return_index=True)[1], 0])
+    rates /= rates.sum(axis=1, keepdims=True)
 
     indexes, weights = periods.find_steps(steps), np.append(np.clip((0.4 - probabilities[:, 0]) / 0.2, 0.0, 1.0), 0.0)
     own_curves, own_steps = np.zeros((len(weights), len(LOG_AGES))), np.flatnonzero(weights)
     own_curves[own_steps] = compute_central_curves(OFFER_CURVES.log_shares, probabilities[own_steps, 1:])
     curves = class_curves + weights[indexes, None] * (own_curves[indexes] - class_curves)
     dynamics, is_refined = periods.create_dynamics(steps, _OFFER_CHANGE_ODDS), weights[indexes].max(axis=0) > 0
-    levels, errors, excess = _refine_series(cells, periods, dynamics, rate_prior, rates, curves, is_refined)
+    levels, errors, excess = _refine_series(
+        cells, periods, dynamics, rate_prior, rates, curves, is_refined, _OFFER_TAIL_PROBABILITY
+    )
     late_probability = np.where(indexes[-1] < 0, constants.OWN_DELAY_PROBABILITY / 2, excess)
     return OfferFit(curves, levels, weights[indexes[-1]], errors, late_probability, probabilities[steps.cell_steps, 0])
 
 
-def _sum_curves(joint: NDArray[np.float32], limit_weights: FloatArray) -> FloatArray:
-    """Return by step two distributions of the rate: the marginal one, and that with `limit_weights` on the curves."""
-    sums = (np.array([np.ones(len(limit_weights)), limit_weights], np.float32) @ joint).astype(float)
-    return np.asarray(sums / sums.sum(axis=2, keepdims=True))
+def _fit_own_odds_ratio(class_probabilities: FloatArray) -> float:
+    """Return the odds that an offer has its own curve, given all offers, over those of `OWN_DELAY_PROBABILITY`."""
+    prior = constants.OWN_DELAY_PROBABILITY
+    likelihood = (1 - _OWN_SHARES) * class_probabilities / (1 - prior) + _OWN_SHARES * (1 - class_probabilities) / prior
+    # The prior is uniform, and the grid geometric.
+    share = normalize_log_weights(np.log(likelihood).sum(axis=1) + np.log(_OWN_SHARES[:, 0])) @ _OWN_SHARES[:, 0]
+    return float(share / (1 - share) * (1 - prior) / prior)
+
+
+def _sum_curves(joint: NDArray[np.float32], weights: FloatArray) -> FloatArray:
+    """Return the distribution of the rate by step, with `weights` on the curves."""
+    sums = weights @ joint
+    return np.asarray(sums / sums.sum(axis=1, keepdims=True))
 
 
 def _get_log_shares(cells: Cells, curves: FloatArray) -> FloatArray:
@@ -180,6 +207,7 @@ def _refine_series(
     marginal: FloatArray,
     curves: FloatArray,
     is_refined: BoolArray,
+    upper_tail_probability: float,
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Refine `curves` in place, and compare the rates under them with the `marginal` ones, which are by step.
 
@@ -202,29 +230,13 @@ def _refine_series(
         excess = np.maximum(wide - narrow, 0.0)
         return np.append(np.sqrt(excess * (excess + 2 * np.minimum(narrow, 0.5 + excess))), 0.0)
 
-    upper = (
-        compute_error(marginal[:, 0], 1 - TAIL_PROBABILITY),
-        compute_error(marginal[:, 1], 1 - _LIMIT_TAIL_PROBABILITY),
-    )
-    errors = np.array([compute_error(marginal[:, 0], TAIL_PROBABILITY), np.maximum(*upper)])
+    errors = np.array([compute_error(marginal, each) for each in (TAIL_PROBABILITY, 1 - upper_tail_probability)])
     is_higher = delay_smoother.compute_rate_quantiles(conditional, 1 - TAIL_PROBABILITY)[:, None] < LOG_RATES
-    probability = np.append(np.maximum(((marginal[:, 0] - conditional) * is_higher).sum(axis=1), 0.0), 0.0)
+    probability = np.append(np.maximum(((marginal - conditional) * is_higher).sum(axis=1), 0.0), 0.0)
 
     levels, errors = np.exp(np.append(center, 0.0))[indexes], errors[:, indexes[-1]]
     for series in np.flatnonzero(is_refined & (indexes[-1] >= 0)):
         members = cells.select(cells.series == series)
         curves[:, series], sd = refine_curves(members, curves[:, series], levels[:, series], periods.step_variance)
         errors[:, series] = np.hypot(errors[:, series], INTERVAL_SD * sd)
-        errors[0, series] = max(
-            errors[0, series], -_find_confirmed_log_share(members, curves[:, series], levels[:, series])
-        )
     return levels, errors, probability[indexes[-1]]
-
-
-def _find_confirmed_log_share(cells: Cells, curves: FloatArray, levels: FloatArray) -> float:
-    """Return the log share that the oldest rows have shown. The rest of the rate is extrapolated, and may not come."""
-    order = np.argsort(-cells.log_ages)
-    log_shares = interpolate_curves(curves, cells.periods, cells.log_ages)
-    means = levels[cells.periods] * np.exp(log_shares)
-    totals = np.minimum((means**2 / cells.compute_variance(means))[order].cumsum(), constants.CHECK_INFORMATION)
-    return float(np.diff(totals, prepend=0.0) @ log_shares[order] / (totals[-1] + 1e-300))

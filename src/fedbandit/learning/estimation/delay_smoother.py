@@ -14,10 +14,12 @@ from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.learning.estimation.trust import number_groups
 
 RATE_STEP = 0.25
-LOG_RATES = np.concatenate([[-12.0, -7.0, -6.0, -5.0, -4.0], RATE_STEP * np.arange(-13, 14)])
+_LOW_LOG_RATES = (-12.0, -7.0, -6.0, -5.0, -4.0)
+LOG_RATES = np.concatenate([_LOW_LOG_RATES, RATE_STEP * np.arange(-13, 14)])
 """Relative to the series' expected rate."""
 _MODEL_VARIANCE = constants.CELL_VARIANCE + (np.minimum(np.gradient(LOG_RATES), 1.0) - RATE_STEP) ** 2 / 6
 """By rate, what the model misses in a cell. The grid is coarse near 0."""
+_RATES = np.exp(LOG_RATES, dtype=np.float32)
 _DISTANCES = LOG_RATES[:, None] - LOG_RATES
 _DEGREES_OF_FREEDOM = 20.0
 _MAX_ROW_LOG_RATIO = 2.5
@@ -109,7 +111,7 @@ def find_steps(cells: Cells) -> Steps:
 
 
 def _fit_grid_offsets(cells: Cells, steps: Steps, log_shares: FloatArray) -> FloatArray:
-    """Return, by cell and curve, the shift of the grid that puts one of its rates at the step's best one.
+    """Return, by step and curve, the shift of the grid that puts one of its rates at the step's best one.
 
     Precise cells would otherwise prefer any curve whose product with a rate of the grid happens to fit.
     """
@@ -118,7 +120,7 @@ def _fit_grid_offsets(cells: Cells, steps: Steps, log_shares: FloatArray) -> Flo
     starts = np.searchsorted(steps.cell_steps, np.arange(len(steps.series)))
     score, precision = (np.add.reduceat(weighted * each, starts) for each in (rates[:, None], shares))
     best = np.log(score / precision + 1e-9)
-    return np.asarray(best - RATE_STEP * np.rint(best / RATE_STEP))[steps.cell_steps]
+    return np.asarray(best - RATE_STEP * np.rint(best / RATE_STEP))
 
 
 def _compute_likelihood(cells: Cells, steps: Steps, log_shares: FloatArray) -> NDArray[np.float32]:
@@ -126,9 +128,8 @@ def _compute_likelihood(cells: Cells, steps: Steps, log_shares: FloatArray) -> N
     rates, noise, sampling, spread, row_counts = (
         each.astype(np.float32)[:, None, None] for each in (*cells[-4:], cells.row_counts)
     )
-    means = np.exp(log_shares + _fit_grid_offsets(cells, steps, log_shares)).astype(np.float32)[:, :, None] * np.exp(
-        LOG_RATES
-    ).astype(np.float32)
+    offsets = _fit_grid_offsets(cells, steps, log_shares)
+    means = np.exp(log_shares + offsets[steps.cell_steps], dtype=np.float32)[:, :, None] * _RATES
     # With the variance between the mean and the measurement, a squared residual is about a Poisson deviance.
     point = (2 * means + np.maximum(rates, 0)) / 3
     variance = noise + (sampling + (spread + _MODEL_VARIANCE.astype(np.float32)) * point) * point + np.float32(1e-12)
@@ -138,7 +139,15 @@ def _compute_likelihood(cells: Cells, steps: Steps, log_shares: FloatArray) -> N
     ranks = np.arange(len(misfit)) - np.searchsorted(steps.cell_steps, steps.cell_steps)
     for rank in range(ranks.max() + 1):  # Several times faster than `np.add.reduceat`.
         totals[steps.cell_steps[ranks == rank]] += misfit[ranks == rank]
-    return np.asarray(np.exp(np.maximum(totals.min(axis=(1, 2), keepdims=True) - totals, -40.0)))
+    likelihood = np.exp(np.maximum(totals.min(axis=(1, 2), keepdims=True) - totals, -40.0))
+    # Back to the common grid by quadratic B-splines, whose variance does not depend on the shift. Rounding would favour
+    # the curves whose rates stay at one grid point.
+    shift, regular = (offsets / RATE_STEP).astype(np.float32)[:, :, None], likelihood[:, :, len(_LOW_LOG_RATES) :]
+    upward, downward = regular[:, :, :-1] * ((0.5 + shift) ** 2 / 2), regular[:, :, 1:] * ((0.5 - shift) ** 2 / 2)
+    flow = upward - downward
+    regular[:, :, 1:] += flow
+    regular[:, :, :-1] -= flow
+    return np.asarray(likelihood)
 
 
 class Dynamics(NamedTuple):

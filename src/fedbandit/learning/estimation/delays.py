@@ -12,7 +12,13 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray, sum_by_index
 from fedbandit.learning.estimation import delay_curves, delay_residuals, delay_series
-from fedbandit.learning.estimation.delay_curves import CLASS_CURVES, LOG_AGES, NODE_STEP, interpolate_curves
+from fedbandit.learning.estimation.delay_curves import (
+    CLASS_CURVES,
+    LOG_AGES,
+    NODE_STEP,
+    WINDOW_NODE,
+    interpolate_curves,
+)
 from fedbandit.learning.estimation.delay_series import Periods
 from fedbandit.learning.estimation.delay_smoother import Cells, pool_cells
 from fedbandit.learning.estimation.rows import Offers, Rows
@@ -22,6 +28,8 @@ from fedbandit.protocol.clock import HOUR_S
 
 _MAX_VIEW_SIZE = 30.0
 """Stores differ, so a store's own reports soon outweigh the chain's curve."""
+_MIN_EARLY_SHARE = 1 / 8
+"""An upper limit assumes that the oldest rows have at least this share of the redemptions."""
 _STEADY_SIZE = 100.0
 """Above this size, the variation of the share between panels is ignored."""
 
@@ -163,6 +171,17 @@ def _fit_curves(rows: Rows, offers: Offers, classes: IndexArray, periods: Period
     mean_curves, view_sizes = (each[classes] for each in _predict_curves(class_fit.probabilities))
     mean_curves += offer_fit.own_weights[:, None] * (offer_fit.curves[-1] - mean_curves)
     means = prior.rates * class_fit.levels[:, classes] * offer_fit.levels
+    indexes, class_errors, offer_errors = (
+        cells.periods * len(classes) + cells.series,
+        class_fit.errors,
+        offer_fit.errors,
+    )
+    log_shares = interpolate_curves(offer_fit.curves, indexes, cells.log_ages)
+    rates = means.ravel()[indexes] / prior.rates[cells.series] * np.exp(log_shares)
+    columns = cells.log_ages, log_shares, rates**2 / cells.compute_variance(rates)
+    class_errors = np.maximum(class_errors, _bound_extrapolation(classes[cells.series], *columns, classes.max() + 1))
+    own_errors = offer_fit.own_weights * _bound_extrapolation(cells.series, *columns, len(classes))[0]
+    offer_errors[0] = np.maximum(offer_errors[0], own_errors)
     return prior._replace(
         period_start_s=periods.start_s,
         curves=offer_fit.curves,
@@ -172,9 +191,32 @@ def _fit_curves(rows: Rows, offers: Offers, classes: IndexArray, periods: Period
         mean_curves=mean_curves,
         view_sizes=view_sizes,
         late_probability=offer_fit.late_probability,
-        class_errors=class_fit.errors[:, classes],
-        offer_errors=offer_fit.errors,
+        class_errors=class_errors[:, classes],
+        offer_errors=offer_errors,
     )
+
+
+def _bound_extrapolation(
+    series: IndexArray, log_ages: FloatArray, log_shares: FloatArray, information: FloatArray, series_count: int
+) -> FloatArray:
+    """Return by series how far the redemptions after the age of its oldest cells can lower and raise the log rate.
+
+    No curve is assumed for them. There may be none, or a later wave that is as dense as those so far, which have
+    a sampling error.
+    """
+    order = np.lexsort((-log_ages, series))
+    series, log_shares, information = series[order], log_shares[order], information[order]
+    earlier = information.cumsum() - information
+    weights = np.clip(
+        constants.CHECK_INFORMATION / 2 - earlier + earlier[np.searchsorted(series, series)], 0, information
+    )
+    least_shares = np.clip(np.exp(log_ages[order]), _MIN_EARLY_SHARE, 1.0)
+    errors = (
+        -log_shares,
+        log_shares - np.log(least_shares) + (1 - least_shares) / np.sqrt(constants.CHECK_INFORMATION / 2),
+    )
+    totals = np.array([sum_by_index(series, weights * each, series_count) for each in errors])
+    return np.asarray(totals / (sum_by_index(series, weights, series_count) + 1e-300))
 
 
 def _get_log_ages(ages_s: FloatArray, window_s: FloatArray) -> FloatArray:
@@ -188,7 +230,9 @@ def _get_hours(rows: Rows) -> IndexArray:
 def _create_row_cells(rows: Rows, expected: FloatArray, window_s: FloatArray) -> Cells:
     """Return one cell per row, in period 0, with its rate relative to `expected` redemptions."""
     log_ages, ones = _get_log_ages(rows.ages_s, window_s[rows.offers]), np.ones(len(expected))
-    age_bins = ((log_ages - LOG_AGES[0]) / (2 * NODE_STEP) + 1e-9).astype(np.intp)
+    nodes = ((log_ages - LOG_AGES[0]) / NODE_STEP + 1e-9).astype(np.intp)
+    # Octaves, which are halved in the three before the window, where most curves are steep.
+    age_bins = nodes - nodes % 2 * ((nodes < WINDOW_NODE - 6) | (nodes >= WINDOW_NODE))
     spread = (constants.STORE_VARIANCE + constants.STORE_LEVEL_VARIANCE) / rows.store_counts
     cells = Cells(rows.offers, 0 * age_bins, age_bins, log_ages, ones, rows.sums, rows.sum_variance, ones, spread)
     return cells.divide(expected).discount(rows.trust)

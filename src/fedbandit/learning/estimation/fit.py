@@ -114,9 +114,10 @@ def refit_delays(rows: Rows, fit: Fit, now_s: float) -> Delays:
 
 
 def _has_changed_shares(rows: Rows, old: FloatArray, new: FloatArray, offer_count: int) -> bool:
-    """Return whether any offer's exposure has changed by a large factor."""
-    weights = rows.trust * rows.decisions
-    change, total = (sum_by_index(rows.offers, weights * each, offer_count) for each in (np.abs(new - old), new + old))
+    """Return whether the exposure of any offer, or that of the newest rows, has changed by a large factor."""
+    is_new = rows.times_s >= np.sort(rows.times_s)[-min(int(2 * constants.MIN_PANEL_SIZE), len(new))]
+    columns = rows.trust * rows.decisions * np.array([np.abs(new - old), new + old])
+    change, total = (np.append(sum_by_index(rows.offers, each, offer_count), each @ is_new) for each in columns)
     return bool((change > MAX_SHARE_CHANGE * total).any())
 
 
