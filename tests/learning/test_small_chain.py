@@ -33,6 +33,16 @@ def test_error_variances_are_calibrated(store_count, reporting_count):
     assert 0.8 < np.std(scores) < 1.2
 
 
+def test_runs_that_are_mostly_noise_neither_raise_the_rates_nor_hide_how_they_differ():
+    ratios, variances = [], []
+    for rng in map(np.random.default_rng, range(16)):
+        rates = rng.lognormal(np.log(0.01), 0.7, 80)
+        estimate = estimate_models(*draw_panel_evidence(rates, rng, 1000, 400, 3, 30, 0.13), None)
+        ratios.append(estimate.models[0].prior.mean_rate.sum() / rates.sum())
+        variances.append(estimate.fit.paths.dynamics.offer_variance)
+    assert np.mean(ratios) == pytest.approx(1, abs=0.15) and np.mean(variances) > 0.33
+
+
 @known_issue
 def test_only_a_small_chain_widens_an_uncertain_spread():
     small, large = (compute_spread(estimate_short_run_prior(0, store_count, 30, 0.2)) for store_count in (50, 50_000))

@@ -102,8 +102,11 @@ def fit_availability(rows: Rows, offer_count: int) -> Availability:
     # Short runs cannot tell the lowest rates from 0, so each rate far below the offer's peak counts as 0.
     is_zero = MIN_RESOLVED_SHARE * bins.find_offer_maxima(posterior @ _RATES)[:, None] >= _RATES
     zero_probability = (is_zero * posterior).sum(axis=1)
-    change_probability = np.maximum(np.abs(zero_probability - zero_probability[bins.previous]), change_probability)
-    posterior = _smooth_states(_compute_count_likelihood(rows, bins), bins, _SHARE_PRIOR, change_probability)
+    steps = zero_probability - zero_probability[bins.previous]
+    change_probability = np.maximum(np.abs(steps), change_probability)
+    stop_share = (np.maximum(steps, 0.0) / change_probability / 2)[:, None]
+    priors = (1 - stop_share) * _SHARE_PRIOR + stop_share * (_SHARES == 0)
+    posterior = _smooth_states(_compute_count_likelihood(rows, bins), bins, priors, change_probability)
     path, peak_shares = np.maximum(posterior @ _SHARES, MIN_SHARE), np.ones(offer_count)
     # The highest mean itself is often that of a few noisy rows at one end.
     lower = 1 + path - np.sqrt(np.maximum(posterior @ _SHARES**2 - path**2, 0.0))
@@ -142,12 +145,13 @@ def _compute_count_likelihood(rows: Rows, bins: _Bins) -> _Table:
 
 
 def _compute_sum_likelihood(rows: Rows, bins: _Bins) -> _Table:
-    columns = np.ones(len(rows.trust)), rows.decisions, rows.sums, rows.sum_variance
-    trust, decisions, sums, noise_variance = (
+    sums, least_variance = rows.reduce_noise(np.zeros(len(rows.trust)))
+    columns = np.ones(len(sums)), rows.decisions, sums, rows.sum_variance, rows.sum_variance - least_variance
+    trust, decisions, sums, noise_variance, reduction = (
         bins.sum_rows(rows.trust * each).astype(np.float32)[:, None] for each in columns
     )
     means = _RATES * decisions
-    variance = noise_variance + means + _RATE_STEP_VARIANCE * means**2
+    variance = noise_variance - reduction / (1 + means / trust) + means + _RATE_STEP_VARIANCE * means**2
     return _bound_likelihood((sums - means) ** 2 / variance + np.log(variance), trust)
 
 
@@ -156,14 +160,14 @@ def _bound_likelihood(deviance: _Table, trust: _Table) -> _Table:
     return np.asarray(np.exp(-np.minimum(log_ratio, np.minimum(_MAX_ROW_LOG_RATIO * trust, _MAX_BIN_LOG_RATIO))))
 
 
-def _smooth_states(likelihood: _Table, bins: _Bins, prior: FloatArray, change_probability: FloatArray) -> FloatArray:
+def _smooth_states(likelihood: _Table, bins: _Bins, priors: FloatArray, change_probability: FloatArray) -> FloatArray:
     """Return the posterior by bin and state, by the forward-backward algorithm.
 
-    `change_probability` is that of a new draw from `prior` before each bin.
+    `change_probability` is that of a new draw from `priors` before each bin. They broadcast with `likelihood`.
     """
-    change, ones = np.minimum(change_probability, 1.0)[:, None], np.ones(len(prior))
-    posterior, kept = likelihood * prior, likelihood * (1 - change)
-    redrawn = posterior * change
+    change, ones = np.minimum(change_probability, 1.0)[:, None], np.ones(likelihood.shape[1])
+    posterior, kept = likelihood * priors, likelihood * (1 - change)
+    redrawn, joints = posterior * change, posterior.copy()
     slices = [slice(*each) for each in itertools.pairwise(bins.starts.tolist())]
     posterior[slices[0]] /= (posterior[slices[0]] @ ones)[:, None]
     for before, present in itertools.pairwise(slices):
@@ -171,8 +175,7 @@ def _smooth_states(likelihood: _Table, bins: _Bins, prior: FloatArray, change_pr
         np.divide(joint, (joint @ ones)[:, None], out=posterior[present])
     later = np.ones_like(posterior)
     for present, before in itertools.pairwise(reversed(slices)):
-        message = later[present] * likelihood[present]
-        message *= (1 - change[present]) / (message @ prior)[:, None]
+        message = later[present] * kept[present] / ((later[present] * joints[present]) @ ones)[:, None]
         np.add(message, change[present], out=later[before][: len(message)])
     posterior *= later
     return np.asarray(posterior / (posterior @ ones)[:, None])

@@ -32,8 +32,8 @@ _STOP_ODDS = 0.18
 _CLASS_CHANGE_ODDS, _OFFER_CHANGE_ODDS = 3.0, 0.5
 """A new curve over a jump of the rate. Closed days delay all offers at once."""
 _OWN_SHARES = np.geomspace(0.003, 0.9, 20)[:, None]
-_OFFER_TAIL_PROBABILITY = 0.005
-"""An upper limit must hold also for the rare offer whose redemptions are late."""
+_UPPER_TAIL_PROBABILITY = 0.01
+"""An upper limit must hold also where redemptions are unusually late."""
 _OFFER_VARIANCE = 1.0
 """Wide, because an unusual rate alone must not give an offer its own curve."""
 _OFFER_BLOCK_SIZE = 128
@@ -120,11 +120,11 @@ def fit_classes(cells: Cells, periods: Periods, classes: IndexArray, window_s: F
     priors = CLASS_CURVES.compute_priors(window_s[np.unique(classes, return_index=True)[1]][steps.series])
     joint = delay_smoother.smooth_states(cells, steps, log_shares, dynamics, rate_prior, priors)
     probabilities = np.vstack([joint.sum(axis=2, dtype=float), CLASS_CURVES.prior])
-    curves = compute_central_curves(CLASS_CURVES.log_shares, probabilities)[indexes]
+    # Redemptions beyond the window count in a rate only once rows show them, and not because its prior is higher.
+    weights = np.where(CLASS_CURVES.is_within_window, 1.0, constants.OWN_DELAY_PROBABILITY)
+    curves = compute_central_curves(CLASS_CURVES.log_shares, probabilities * weights)[indexes]
     is_refined, rates = np.ones(indexes.shape[1], bool), _sum_curves(joint, CLASS_CURVES.limit_weights)
-    levels, errors, _ = _refine_series(
-        cells, periods, dynamics, rate_prior, rates, curves, is_refined, TAIL_PROBABILITY
-    )
+    levels, errors, _ = _refine_series(cells, periods, dynamics, rate_prior, rates, curves, is_refined)
     return ClassFit(curves, levels, probabilities[indexes[-1]], errors)
 
 
@@ -173,9 +173,7 @@ def fit_offers(cells: Cells, periods: Periods, class_curves: FloatArray, window_
     own_curves[own_steps] = compute_central_curves(OFFER_CURVES.log_shares, probabilities[own_steps, 1:])
     curves = class_curves + weights[indexes, None] * (own_curves[indexes] - class_curves)
     dynamics, is_refined = periods.create_dynamics(steps, _OFFER_CHANGE_ODDS), weights[indexes].max(axis=0) > 0
-    levels, errors, excess = _refine_series(
-        cells, periods, dynamics, rate_prior, rates, curves, is_refined, _OFFER_TAIL_PROBABILITY
-    )
+    levels, errors, excess = _refine_series(cells, periods, dynamics, rate_prior, rates, curves, is_refined)
     late_probability = np.where(indexes[-1] < 0, constants.OWN_DELAY_PROBABILITY / 2, excess)
     return OfferFit(curves, levels, weights[indexes[-1]], errors, late_probability, probabilities[steps.cell_steps, 0])
 
@@ -207,7 +205,6 @@ def _refine_series(
     marginal: FloatArray,
     curves: FloatArray,
     is_refined: BoolArray,
-    upper_tail_probability: float,
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Refine `curves` in place, and compare the rates under them with the `marginal` ones, which are by step.
 
@@ -230,7 +227,7 @@ def _refine_series(
         excess = np.maximum(wide - narrow, 0.0)
         return np.append(np.sqrt(excess * (excess + 2 * np.minimum(narrow, 0.5 + excess))), 0.0)
 
-    errors = np.array([compute_error(marginal, each) for each in (TAIL_PROBABILITY, 1 - upper_tail_probability)])
+    errors = np.array([compute_error(marginal, each) for each in (TAIL_PROBABILITY, 1 - _UPPER_TAIL_PROBABILITY)])
     is_higher = delay_smoother.compute_rate_quantiles(conditional, 1 - TAIL_PROBABILITY)[:, None] < LOG_RATES
     probability = np.append(np.maximum(((marginal - conditional) * is_higher).sum(axis=1), 0.0), 0.0)
 

@@ -38,7 +38,7 @@ from fedbandit.learning.estimation.trust import number_groups
 from fedbandit.learning.view.demand import is_anchor_slot
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
-COLD_PASSES = (False, True, False, False, True, False)
+COLD_PASSES = (False, False, True, False, False, True, False, False)
 """By pass of a fit without a useful warm start, whether it refits the slow parts, which take most of the time."""
 MAX_SHARE_CHANGE = 0.15
 """Of an offer's reported shares, over the sum of the old and the new ones. A larger change ends the warm start."""
@@ -240,17 +240,19 @@ def weigh_rows(rows: Rows, time_bins: IndexArray, fit: Fit, store_count: int) ->
         spread + (paths.offer_variance + paths.segment_variance)[rows.segments, offers],
         (2 * (structure.zero_probability + structure.outlier_probability) + structure.tail_share)[offers],
     )
+    sums, noise_variance = rows.reduce_noise(expected)
     honest_probability, observed = limit_patterns(
         rows.stores,
         time_bins,
         rows.trust,
-        rows.sums,
+        sums,
         predictions,
         structure.level_variance + paths.level_variance,
         store_count,
     )
     trust, limit = trust * honest_probability, constants.RESIDUAL_LIMIT * np.sqrt(variance)
     observed = np.clip(observed, expected - limit, expected + 1.3 * limit)
+    sampling_variance = sampling_variance + noise_variance - rows.sum_variance
 
     weight = trust * expected / (sampling_variance + spread * expected**2)
     stores, is_single = np.maximum(rows.stores, 0), rows.stores != COHORT_STORE_INDEX
@@ -281,6 +283,9 @@ def _fit_means(
 ) -> Paths:
     paths, shape = fit.paths, fit.paths.segment.shape
     observed, expected = weighted.weight * weighted.observed, weighted.weight * weighted.expected
+    # Counts rule out high rates and hardly any low one, so the mean of a log rate lies below its mode.
+    information = sum_by_index(rows.offers, expected, shape[2])
+    expected = expected * np.exp(1 / (1 / paths.dynamics.offer_variance + information))[rows.offers]
     level_counts = Counts(
         *(sum_by_index(time_bins, weighted.level_weight * each, shape[0]) for each in (observed, expected))
     )

@@ -147,7 +147,7 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
         precision, score = linearize_counts(*pooled, offer)
         later = filter_backward(precision, score, dynamics.drift_per_day * offer_days + sum(steps[:2]))
         weight = _weigh_typical_offers(offer[0] - prior.log_rate, later[0][0])
-        mean, variance = _fit_offer_prior(later[0][0], later[1][0], offer[0], prior, dynamics.offer_variance, weight)
+        mean, variance = _fit_offer_prior(later[0][0], later[1][0], prior, dynamics.offer_variance, weight)
         offer_variance = variance + (1 - weight) * np.log(_MIN_TYPICAL_RATIO) ** 2
         drift, odds = dynamics.drift_per_day * offer_days, dynamics.jump_hazard_per_day * offer_days
         steps = smoother.infer_steps(
@@ -241,14 +241,13 @@ def _weigh_typical_offers(log_ratios: FloatArray, precision: FloatArray) -> Floa
 def _fit_offer_prior(
     precision: FloatArray,
     score: FloatArray,
-    log_rate: FloatArray,
     prior: OfferPrior,
     variance: float,
     weight: FloatArray,
 ) -> tuple[FloatArray, float]:
     """Regress the offers' first log rates on their log values. Return the fit and the variance around it.
 
-    The evidence is linearized at `log_rate`, and counts by `weight`.
+    The evidence counts by `weight`.
     """
     design = np.array(
         [np.sqrt(constants.UNKNOWN_LEVEL_VARIANCE) + 0 * prior.log_value, constants.VALUE_SLOPE_SD * prior.log_value]
@@ -259,8 +258,6 @@ def _fit_offer_prior(
         prior.log_rate
         + np.linalg.solve(normal_matrix, design @ (retention * (score - precision * prior.log_rate))) @ design
     )
-    # Noise can make a count negative. It would ask for a lower rate at every pass, and so for an ever wider variance.
-    score = np.maximum(score, precision * (log_rate - smoother.ZERO_COUNT_STEP))
     candidates = constants.OFFER_VARIANCE * np.exp(np.linspace(-5, 3, 17))
     log_evidence = smoother.compute_log_evidence(precision, score - precision * mean, candidates[:, None]) @ weight
     # A variance that is too small ends the probes which would correct it, so its prior is narrower than the others'.

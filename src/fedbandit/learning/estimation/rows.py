@@ -12,7 +12,7 @@ from fedbandit.learning.estimation.trust import TimeClaims, compute_trust, find_
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.demand import MAX_RUN_LENGTH, get_slot_levels
 from fedbandit.learning.view.prior import center_log_values, get_initial_log_rates
-from fedbandit.privacy.budget import compute_noise_variance
+from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import MIN_OFFER_VALUE
@@ -52,10 +52,21 @@ class Rows(NamedTuple):
     count_variance: FloatArray
     sums: FloatArray
     sum_variance: FloatArray
+    noise_ratios: FloatArray
+    """The q of the sum's discrete Laplace noise, or 0 if that has several draws."""
     store_counts: FloatArray
     checkouts_per_day: FloatArray
     keyless_shares: FloatArray
     trust: FloatArray
+
+    def reduce_noise(self, expected: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return sums with the same means and up to a third less noise, and its variance at `expected` redemptions.
+
+        Below 0 the noise is geometric whatever was redeemed, so every such sum is replaced by their mean.
+        """
+        ratio = self.noise_ratios
+        sums = np.where((self.sums > 0) | (ratio == 0), self.sums, ratio / (ratio - 1))
+        return sums, self.sum_variance - np.exp(expected * (ratio - 1)) * ratio / ((1 + ratio) * (1 - ratio) ** 2)
 
 
 def _find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> IntArray:
@@ -166,6 +177,7 @@ def _select_rows(
         count_variance=count_variance,
         sums=sums,
         sum_variance=sum_variance,
+        noise_ratios=np.exp(-convert_to_epsilon(table["sum_cost"])) * (table["noise_variance_factor"] == 1),
         store_counts=table["effective_store_count"].astype(float),
         checkouts_per_day=table["checkouts_per_day"].astype(float),
         keyless_shares=table["keyless_share"].astype(float),

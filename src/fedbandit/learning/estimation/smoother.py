@@ -12,8 +12,6 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
 
 _SHOCK_VARIANCES = np.array([0.0, 0.005, 0.02, 0.06, 0.2])[:, None]
-ZERO_COUNT_STEP = 1.5
-"""`linearize_counts` puts a count of 0 this far below its `log_rate`."""
 
 
 class Steps(NamedTuple):
