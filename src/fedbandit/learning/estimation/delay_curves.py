@@ -30,16 +30,23 @@ class Curves(NamedTuple):
     limit_weights: FloatArray
     """Scale the probabilities in an interval's limits. Only the ladder can exclude a second wave after the window."""
 
-    def compute_priors(self, window_s: FloatArray) -> tuple[FloatArray, FloatArray]:
+    def compute_priors(self, window_s: FloatArray, hold_odds: float = 0.0) -> tuple[FloatArray, FloatArray]:
         """Return the probabilities by window and curve: at first, and after a change.
 
         Few redemptions take weeks if the window is shorter, and a window that was long enough rarely becomes too short.
+        `hold_odds` favour a change to a curve that holds back all redemptions for a quarter of the window.
         """
         shares = interpolate_curves(
             self.log_shares, np.arange(len(self.prior)), np.log(_LONG_DELAY_S / window_s)[:, None]
         )
         prior = self.prior * np.where(self.is_within_window, 1.0, np.exp(2 * shares))
-        priors = prior, prior * np.where(self.is_within_window, 1.0, 0.05)
+        priors = (
+            prior,
+            prior
+            * np.where(
+                self.is_within_window, 1.0 + hold_odds * np.expm1(self.log_shares[:, WINDOW_NODE - 4]) ** 4, 0.05
+            ),
+        )
         return priors[0] / priors[0].sum(axis=1, keepdims=True), priors[1] / priors[1].sum(axis=1, keepdims=True)
 
 

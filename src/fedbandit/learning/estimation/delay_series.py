@@ -31,6 +31,8 @@ _STOP_ODDS = 0.18
 """The end of all redemptions over a jump of the rate. Offers run out, and reports stop."""
 _CLASS_CHANGE_ODDS, _OFFER_CHANGE_ODDS = 3.0, 0.5
 """A new curve over a jump of the rate. Closed days delay all offers at once."""
+_HOLD_ODDS = 15.0
+"""Closed days and late imports hold back all reports of a class."""
 _OWN_SHARES = np.geomspace(0.003, 0.9, 20)[:, None]
 _UPPER_TAIL_PROBABILITY = 0.01
 """An upper limit must hold also where redemptions are unusually late."""
@@ -117,7 +119,7 @@ def fit_classes(cells: Cells, periods: Periods, classes: IndexArray, window_s: F
     )
     dynamics, indexes = periods.create_dynamics(steps, _CLASS_CHANGE_ODDS), periods.find_steps(steps)
     dynamics = dynamics._replace(stop=dynamics.stop * (np.bincount(steps.cell_steps, cells.log_ages >= 0) > 0))
-    priors = CLASS_CURVES.compute_priors(window_s[np.unique(classes, return_index=True)[1]][steps.series])
+    priors = CLASS_CURVES.compute_priors(window_s[np.unique(classes, return_index=True)[1]][steps.series], _HOLD_ODDS)
     joint = delay_smoother.smooth_states(cells, steps, log_shares, dynamics, rate_prior, priors)
     probabilities = np.vstack([joint.sum(axis=2, dtype=float), CLASS_CURVES.prior])
     # Redemptions beyond the window count in a rate only once rows show them, and not because its prior is higher.

@@ -206,15 +206,11 @@ def _bound_extrapolation(
     """
     order = np.lexsort((-log_ages, series))
     series, log_shares, information = series[order], log_shares[order], information[order]
-    earlier = information.cumsum() - information
-    weights = np.clip(
-        constants.CHECK_INFORMATION / 2 - earlier + earlier[np.searchsorted(series, series)], 0, information
-    )
+    earlier, needed = information.cumsum() - information, constants.CHECK_INFORMATION / 2
+    weights = np.clip(needed - earlier + earlier[np.searchsorted(series, series)], 0, information)
     least_shares = np.clip(np.exp(log_ages[order]), _MIN_EARLY_SHARE, 1.0)
-    errors = (
-        -log_shares,
-        log_shares - np.log(least_shares) + (1 - least_shares) / np.sqrt(constants.CHECK_INFORMATION / 2),
-    )
+    errors = np.array([-log_shares, log_shares - np.log(least_shares)])
+    errors += (1 - np.array([np.exp(log_shares), least_shares])) / np.sqrt(needed)
     totals = np.array([sum_by_index(series, weights * each, series_count) for each in errors])
     return np.asarray(totals / (sum_by_index(series, weights, series_count) + 1e-300))
 
