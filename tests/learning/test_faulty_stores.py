@@ -187,6 +187,15 @@ def test_similar_stores_test_one_small_niche_and_every_large_one(store_share, ni
     assert np.count_nonzero(probability > 0.002) == niche_count
 
 
+@pytest.mark.parametrize(("member_count", "is_real"), [(3, False), (16, True)])
+def test_only_a_niche_that_is_too_large_to_be_faulty_makes_stores_test_the_other_offers(member_count, is_real):
+    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
+    expected = np.median(estimate_models(table, CHAIN, None).models[0].prior.outlier_probability)
+    table["noised_sum"][(table["store_index"] % 200 < member_count) & (table["offer_number"] == 0)] = 0.25 * RUN_LENGTH
+    probability = estimate_models(table, CHAIN, None).models[0].prior.outlier_probability
+    assert probability[0] > 0.005 and (np.median(probability) > 3 * expected) == is_real
+
+
 def test_rows_without_a_slot_count_only_before_the_lottery(honest_table):
     released = honest_table[:4000].copy()
     released["slot_id"] = 0

@@ -98,6 +98,8 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     size_share = compute_search_share(store_count)
     outliers = structure.outlier_probability
     outliers = outliers**2 / (outliers + constants.FAULTY_SHARE * size_share**2)
+    # Where one offer has a real niche, others are likely to have one that the chain has not found.
+    outliers = np.maximum(outliers, structure.niche_weight * outliers.mean())
     delays = fit_view_delays(fit.delays, fit.offers.window_s)
     level_counts = fit.levels.list_counts() if fit.levels else np.zeros((2, MATCH_LEVEL_COUNT, len(outliers)))
     return [

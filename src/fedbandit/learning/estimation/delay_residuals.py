@@ -10,7 +10,7 @@ from fedbandit.learning.estimation.delay_curves import LOG_AGES, interpolate_cur
 from fedbandit.learning.estimation.delay_smoother import Cells
 from fedbandit.learning.view.delay import normalize_log_weights
 
-_DEVIATION_SD = 0.5
+DEVIATION_SD = 0.5
 """Of a small share's logarithm from the nearest curve."""
 _CORRELATION_LENGTH = 1.5
 """Of that deviation, in log age."""
@@ -34,7 +34,7 @@ def refine_curves(
     similarity = np.exp(-2 * np.abs((position := np.append(0, np.diag(distances, 1).cumsum()))[:, None] - position))
 
     def compute_covariance(other_periods: IndexArray, log_ages: FloatArray, other_log_shares: FloatArray) -> FloatArray:
-        scales = [_DEVIATION_SD * np.sqrt(np.maximum(-np.expm1(each), 0.0)) for each in (other_log_shares, log_shares)]
+        scales = [DEVIATION_SD * np.sqrt(np.maximum(-np.expm1(each), 0.0)) for each in (other_log_shares, log_shares)]
         correlation = np.exp(-np.abs(log_ages[:, None] - cells.log_ages) / _CORRELATION_LENGTH)
         return np.asarray(np.outer(*scales) * correlation * similarity[other_periods][:, periods])
 

@@ -15,7 +15,7 @@ from fedbandit.learning.estimation.delay_curves import (
     compute_central_curves,
     interpolate_curves,
 )
-from fedbandit.learning.estimation.delay_residuals import refine_curves
+from fedbandit.learning.estimation.delay_residuals import DEVIATION_SD, refine_curves
 from fedbandit.learning.estimation.delay_smoother import LOG_RATES, RATE_STEP, Cells, Dynamics, Steps
 from fedbandit.learning.estimation.rows import Offers, Rows
 from fedbandit.learning.view.delay import normalize_log_weights
@@ -120,7 +120,9 @@ def fit_classes(cells: Cells, periods: Periods, classes: IndexArray, window_s: F
     dynamics, indexes = periods.create_dynamics(steps, _CLASS_CHANGE_ODDS), periods.find_steps(steps)
     dynamics = dynamics._replace(stop=dynamics.stop * (np.bincount(steps.cell_steps, cells.log_ages >= 0) > 0))
     priors = CLASS_CURVES.compute_priors(window_s[np.unique(classes, return_index=True)[1]][steps.series], _HOLD_ODDS)
-    joint = delay_smoother.smooth_states(cells, steps, log_shares, dynamics, rate_prior, priors)
+    # No curve of the set is exact. Other ages in the next period must not look like a jump of the rate.
+    inexact = cells._replace(spread=cells.spread + (DEVIATION_SD / 3) ** 2 * (cells.log_ages < 0))
+    joint = delay_smoother.smooth_states(inexact, steps, log_shares, dynamics, rate_prior, priors)
     probabilities = np.vstack([joint.sum(axis=2, dtype=float), CLASS_CURVES.prior])
     # Redemptions beyond the window count in a rate only once rows show them, and not because its prior is higher.
     weights = np.where(CLASS_CURVES.is_within_window, 1.0, constants.OWN_DELAY_PROBABILITY)

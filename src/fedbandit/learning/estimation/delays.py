@@ -28,8 +28,8 @@ from fedbandit.protocol.clock import HOUR_S
 
 _MAX_VIEW_SIZE = 30.0
 """Stores differ, so a store's own reports soon outweigh the chain's curve."""
-_MIN_EARLY_SHARE = 1 / 8
-"""An upper limit assumes that the oldest rows have at least this share of the redemptions."""
+_LATE_WAVE_POWER, _MIN_EARLY_SHARE = 1.3, 0.1
+"""An upper limit assumes that the reported share is at least this power of the age over the window, and this share."""
 _STEADY_SIZE = 100.0
 """Above this size, the variation of the share between panels is ignored."""
 
@@ -201,16 +201,14 @@ def _bound_extrapolation(
 ) -> FloatArray:
     """Return by series how far the redemptions after the age of its oldest cells can lower and raise the log rate.
 
-    No curve is assumed for them. There may be none, or a later wave that is as dense as those so far, which have
-    a sampling error.
+    No curve is assumed for them. There may be none, or a later wave.
     """
     order = np.lexsort((-log_ages, series))
     series, log_shares, information = series[order], log_shares[order], information[order]
     earlier, needed = information.cumsum() - information, constants.CHECK_INFORMATION / 2
     weights = np.clip(needed - earlier + earlier[np.searchsorted(series, series)], 0, information)
-    least_shares = np.clip(np.exp(log_ages[order]), _MIN_EARLY_SHARE, 1.0)
-    errors = np.array([-log_shares, log_shares - np.log(least_shares)])
-    errors += (1 - np.array([np.exp(log_shares), least_shares])) / np.sqrt(needed)
+    least_log_shares = np.clip(_LATE_WAVE_POWER * log_ages[order], np.log(_MIN_EARLY_SHARE), 0.0)
+    errors = -log_shares - np.expm1(log_shares) / np.sqrt(needed), log_shares - least_log_shares
     totals = np.array([sum_by_index(series, weights * each, series_count) for each in errors])
     return np.asarray(totals / (sum_by_index(series, weights, series_count) + 1e-300))
 

@@ -20,7 +20,7 @@ MAX_CELL_COUNT = 1_000_000
 MAX_FACTOR_OFFER_COUNT = 1_000
 """And to this many of the best measured offers, because the time grows with the cube of their number."""
 _NODES, _NODE_WEIGHTS = np.polynomial.hermite_e.hermegauss(5)
-_TAIL_PROBABILITIES = np.array([1e-3, 4e-3, 0.015, 0.05, 0.15, 0.3, 0.5])
+_TAIL_PROBABILITIES = np.geomspace(1e-3, 0.5, 10)
 _OUTLIER_RATIOS = np.array([0.7, 1.0, 1.4])
 _ZERO_RATIO = 0.03
 _MAX_LIKELIHOOD_RATIO = 3000.0
@@ -55,6 +55,8 @@ class Structure:
     niche_uncertainty: FloatArray
     """By offer, the variance of the hypothesis that it is an outlier in more stores than can be faulty."""
     tail_share: float = 0.3 * constants.TAIL_SHARE
+    niche_weight: float = 0.0
+    """From 0 to 1, how far the chain has shown that it has real niches."""
 
     @property
     def spread(self) -> FloatArray:
@@ -206,22 +208,26 @@ def _limit_niches(structure: Structure, previous: Structure, cells: Cells, likel
 
     A small niche looks the same as faulty stores, and every store pays to test it. Stores that differ more explore more
     anyway, so the same share of their regret pays for more tests. The admitted offers keep their rank.
-    Probes follow the same limit, or faulty stores could start them for every offer.
+    Probes follow the same limit, or faulty stores could start them for every offer. The limit ends as far as one niche
+    is too large to be faulty.
     """
     probability = structure.outlier_probability
     likelihood_ratio = likelihood_ratio / (1 + constants.FAULTY_ROW_SHARE * likelihood_ratio)
     confirmed, uncertainty = _fit_tail_probability(cells, likelihood_ratio, len(probability))
     ranks = (-probability - 3 * previous.outlier_probability).argsort().argsort()
     is_admitted = ranks <= np.median(structure.spread) / constants.SPREAD_PER_NICHE
+    # A missed niche costs several times a needless test, so low odds of a real one are enough.
+    odds = np.max(confirmed / probability, where=probability > constants.FAULTY_ROW_SHARE, initial=0.0)
+    niche_weight = min(float(odds) / constants.TAIL_OFFER_SHARE, 1.0) ** 2
     # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
     faulty_counts = constants.FAULTY_SHARE * sum_by_index(cells.offers, cells.weight, len(probability))
-    uncertainty = np.where(
-        is_admitted, structure.niche_uncertainty, np.minimum(uncertainty, structure.niche_uncertainty)
-    )
+    limited = np.minimum([confirmed, uncertainty], unlimited := [probability, structure.niche_uncertainty])
+    probability, uncertainty = limited + np.maximum(is_admitted, niche_weight) * (unlimited - limited)
     return replace(
         structure,
-        outlier_probability=np.where(is_admitted, probability, np.minimum(confirmed, probability)),
+        outlier_probability=probability,
         niche_uncertainty=uncertainty * np.exp(-((faulty_counts / 5) ** 2)),
+        niche_weight=niche_weight,
     )
 
 
