@@ -58,9 +58,8 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
 
 def _add_levels(fit: Fit, table: EvidenceTable, chain: ChainDescription, previous: Fit | None) -> Fit:
     table = table[get_slot_levels(table["slot_id"]) >= 0]
-    prepared = prepare_table(
-        table, fit.offers, chain, previous.prepared_levels if previous else None, names_levels=True
-    )
+    earlier = previous.prepared_levels if previous and previous.prepared else None  # Both are outdated together.
+    prepared = prepare_table(table, fit.offers, chain, earlier, names_levels=True)
     if not match_levels.is_matching(prepared):
         return replace(fit, prepared_levels=prepared, levels=None)
     rows, structure = prepared.rows, fit.structure

@@ -145,8 +145,8 @@ def _compute_count_likelihood(rows: Rows, bins: _Bins) -> _Table:
 
 
 def _compute_sum_likelihood(rows: Rows, bins: _Bins) -> _Table:
-    sums, least_variance = rows.reduce_noise(np.zeros(len(rows.trust)))
-    columns = np.ones(len(sums)), rows.decisions, sums, rows.sum_variance, rows.sum_variance - least_variance
+    row_sums, least_variance = rows.reduce_noise(np.zeros(len(rows.trust)))
+    columns = np.ones(len(row_sums)), rows.decisions, row_sums, rows.sum_variance, rows.sum_variance - least_variance
     trust, decisions, sums, noise_variance, reduction = (
         bins.sum_rows(rows.trust * each).astype(np.float32)[:, None] for each in columns
     )
