@@ -41,6 +41,13 @@ def convert_catalogue(encoded: bytes, catalogue_format: int) -> bytes:
     return encode_message(_select_fields(encoded, _FORMAT_1_CATALOGUE_FIELDS, FORMAT_1_OFFER_FIELDS))
 
 
+def remove_later_fields(catalogue: Catalogue) -> Catalogue:
+    """Keep the fields of format 1, which suffice once `limit_to_profile` has been applied."""
+    offers = tuple(Offer(**{name: getattr(each, name) for name in FORMAT_1_OFFER_FIELDS}) for each in catalogue.offers)
+    fields: dict[str, Any] = {name: getattr(catalogue, name) for name in _FORMAT_1_CATALOGUE_FIELDS}
+    return Catalogue(**fields | {"offers": offers})
+
+
 def decode_catalogue(encoded: bytes) -> Catalogue:
     """Ignore the fields that a later version has added. Raises `ProtocolError`."""
     fields = _select_fields(encoded, frozenset(Catalogue.__struct_fields__), frozenset(Offer.__struct_fields__))

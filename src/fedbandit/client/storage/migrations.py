@@ -135,12 +135,15 @@ class FormatVersion(NamedTuple):
 
 
 _FIRST_TABLES = (Table.SECTIONS, Table.DECISION_BLOCKS, Table.SHARED_DECISIONS, Table.INCREMENTS)
+_LATER_TABLES = (*_FIRST_TABLES, Table.KEPT_OUTCOMES, Table.KEY_CHARGES)
 FORMAT_VERSIONS = {
     0: FormatVersion(()),
     3: FormatVersion(_FIRST_TABLES, (_add_accounts, _add_explained_cost, _extract_model, _convert_blocks)),
-    4: FormatVersion((*_FIRST_TABLES, Table.KEPT_OUTCOMES, Table.KEY_CHARGES), (_add_last_keyed_checkout,)),
+    4: FormatVersion(_LATER_TABLES, (_add_last_keyed_checkout,)),
+    5: FormatVersion(_LATER_TABLES),
 }
-"""Of `store.sqlite3`. Version 0 is a new file, 3 is release 0.1.0's, and 4 that of 0.2.0 and 0.3.0."""
+"""Of `store.sqlite3`. Version 0 is a new file, 3 is release 0.1.0's, and 4 that of 0.2.0 and 0.3.0.
+Version 5 has the tables of 4, with catalogues, learners and plans that those releases would report as damage."""
 FORMAT_VERSION = max(FORMAT_VERSIONS)
 
 

@@ -1,6 +1,8 @@
 """A copy of the newest catalogue that is overwritten in place, so that a recall survives a restart on a full disk.
 
-Invariant: its catalogue only withholds offers, so a missing, damaged or outdated file is ignored.
+Invariants:
+- Its catalogue only withholds offers, so a missing, damaged or outdated file is ignored.
+- It has only the fields of catalogue format 1, so a release that refuses the rest of the state still obeys it.
 """
 
 import os
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 
 from fedbandit.client.offers.views import LatestCatalogue
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue_formats import remove_later_fields
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.store_config import StoreConfig
@@ -47,7 +50,7 @@ class RecallFile:
 
     def _write_catalogue(self, latest: LatestCatalogue, is_durable: bool) -> bool:
         """Extending the file to the uncompressed size leaves space for a larger catalogue."""
-        content = encode_message((self._owner_tag, latest))
+        content = encode_message((self._owner_tag, replace(latest, catalogue=remove_later_fields(latest.catalogue))))
         with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
             compressed, size = zlib.compress(content, level=1), file.seek(0, os.SEEK_END)
             with suppress(OSError):
