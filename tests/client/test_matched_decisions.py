@@ -1,10 +1,13 @@
 """A real client learns the lifts of match levels, and keeps them through a crash."""
 
+import enum
 import random
 
 import pytest
 
+from fedbandit.client.decisions.offline_decisions import OfflineDecision, format_decision_id, generate_id_stems
 from fedbandit.learning.store.matching import state as layout
+from fedbandit.protocol.errors import InputError
 from tests.client.harness import OFFER_IDS, Store
 from tests.client.test_event_journal import write_journal
 
@@ -54,3 +57,12 @@ def test_crash_keeps_each_levels_decisions_and_redemptions(coordinator, tmp_path
     store.restart_after_crash()
     assert counts[1, 2] > 5
     assert sum_counts(store) == pytest.approx(counts, rel=1e-3)
+
+
+def test_enum_is_a_level_only_if_it_is_an_integer(store):
+    plain, integer = enum.Enum("Plain", {"BRAND": 2}), enum.Enum("Integer", {"BRAND": 2}, type=int)
+    with pytest.raises(InputError, match=r"match_levels\['apple'\] must be an integer .* not <Plain.BRAND"):
+        store.client.select_offer(match_levels={"apple": plain.BRAND})
+    assert store.status.decision_count == 0
+    decision_id = format_decision_id(next(generate_id_stems()), "apple", integer.BRAND)
+    assert OfflineDecision.parse_id(decision_id)[2:] == ("apple", 2)

@@ -53,10 +53,14 @@ def get_match_level(match_levels: dict[str, int] | None, offer_id: str | None) -
 
 
 def _check_match_levels(match_levels: Mapping[str, int]) -> dict[str, int]:
-    """The fast path runs in C. MessagePack encodes an `int` below 128 as that byte, and no other value so."""
+    """The fast path runs in C. MessagePack encodes an `int` below 128 as that byte, and no other value so.
+
+    The exception is an `Enum`, which `sum` refuses unless it is an `int`.
+    """
     if type(match_levels) is dict:
         try:
             "".join(match_levels)
+            sum(match_levels.values())
             values = _encode_values([*match_levels.values()])
             if not values[1 if len(match_levels) < 16 else 3 :].translate(None, _LEVEL_BYTES):
                 return match_levels

@@ -39,4 +39,4 @@ def generate_id_stems(store_tag: str | None = None) -> Iterator[str]:
 
 
 def format_decision_id(stem: str, offer_id: str, match_level: int = NO_MATCH_LEVEL) -> str:
-    return f"{stem}:{offer_id}" if match_level == NO_MATCH_LEVEL else f"{stem}.{match_level}:{offer_id}"
+    return f"{stem}:{offer_id}" if match_level == NO_MATCH_LEVEL else f"{stem}.{int(match_level)}:{offer_id}"
