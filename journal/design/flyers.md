@@ -41,6 +41,8 @@ A row for each day would be rewritten with every snapshot, at 15 kB for 600 offe
 So a snapshot writes only the counts since the last save of the learner, which adds them to their days' rows.
 A terminal dates its reports by the agent's time, because its own clock may be wrong and a backlog can be days old.
 
+Overlapping exports are resolved by a revision: [bugs/store-side-of-flyers.md](../bugs/store-side-of-flyers.md).
+
 ## Match levels in offline decisions
 
 The level is part of an offline decision's ID, like its offer. As a field of the report, it would be missing when another terminal reports the
@@ -48,7 +50,7 @@ outcome first, and exactly the redeemed coupons would get the wrong level. A ran
 Payloads are sent only when their hash changes: a checkout waits for the ranking after each new model, and 600 payloads are about 120 kB.
 
 A decision with 40 matches may take twice as long as one without. Selection first scanned the offers by an upper bound on their scores, and read about 50
-of 60, because an upper-confidence learner keeps the indexes close. It now scans exactly sorted pairs of offer and level up to the first that the customer has.
+of 60, because an upper-confidence learner keeps the indexes close. It now scans the best pairs of offer and level, exactly sorted, up to the first that the customer has.
 Ratios of a decision plus its outcome, in alternating blocks of 1,000 on a busy machine, with lifts of 1, 2, 4 and 8 and a mean rate of 2%:
 
 | Selection | 60 offers | 600 offers |

@@ -2,12 +2,14 @@
 
 import csv
 import io
+import itertools
 import shutil
 import tempfile
 from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 from hypothesis import given, settings
@@ -16,14 +18,17 @@ from hypothesis import strategies as st
 from fedbandit.cli.main import main
 from fedbandit.client.coupons import daily_totals
 from fedbandit.client.coupons.totals_files import read_file_rows, read_store_rows
+from fedbandit.client.decisions.offer_codes import OfferCodes
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.storage.records import Records
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.learning.store import learner
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.spreadsheets.readers import CsvOptions
-from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, Store
+from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, Store, create_config
 from tests.client.test_event_journal import write_journal
 
 HEADER = "store_id,date,offer_id,prints,redemptions\n"
@@ -35,7 +40,9 @@ def get_day(time_s):
 
 def read_counts(store):
     store.client.close()
-    return {(row.date, row.offer_id): row[3:] for row in read_store_rows(STORE_ID, store.directory)}
+    return {
+        (row.date, row.offer_id): (row.prints, row.redemptions) for row in read_store_rows(STORE_ID, store.directory)
+    }
 
 
 def run_totals(*arguments, exit_code=0):
@@ -94,6 +101,13 @@ def test_redemption_counts_for_an_offer_that_the_learner_has_forgotten(store, mo
     assert read_counts(store) == {(get_day(store.clock.true_s), "apple"): (1, 1)}
 
 
+def test_redemption_counts_for_its_offer_after_three_weeks_of_the_largest_flyers():
+    offer_codes = OfferCodes(Records())
+    for week in range(5):
+        offer_codes.set_offers([f"{week}-{number}" for number in range(MAX_OFFER_COUNT)])
+    assert offer_codes.codes.keys() >= {f"1-{number}" for number in range(MAX_OFFER_COUNT)}
+
+
 def test_only_the_oldest_days_expire(store, monkeypatch):
     monkeypatch.setattr(daily_totals, "RETAINED_DAY_COUNT", 2)
     days = []
@@ -124,6 +138,77 @@ def test_files_are_summed_and_each_day_of_a_store_counts_once(tmp_path):
     assert "sums.csv has sums that may include" in run_totals(first, sums, exit_code=1)
 
 
+def export_totals(store, path):
+    """Restart the store, and write what `fedbandit coupons totals store.toml` prints."""
+    store.client.close()
+    config = create_config(state_directory=str(store.directory))
+    (config_path := path.with_name("store.toml")).write_bytes(msgspec.toml.encode(config))
+    path.write_text("\n".join(map(",".join, run_totals(config_path))))
+    store.start_client()
+    return path
+
+
+def print_coupons(store, count):
+    store.serve_customers(count, eligible_offer_ids=["apple"])
+
+
+def assert_bill(paths, count):
+    for order in itertools.permutations(paths):
+        assert run_totals(*order, "--by=offer_id")[1:] == [["apple", str(count), str(count)]]
+
+
+def test_daily_exports_of_a_trading_store_sum_to_its_totals(store, tmp_path):
+    paths = []
+    for day in range(3):
+        print_coupons(store, 2)
+        paths.append(export_totals(store, tmp_path / f"{day}.csv"))
+        print_coupons(store, 3)
+        store.skip_time(DAY_S)
+    assert len(paths[-1].read_text().splitlines()) == 1 + 3
+    assert_bill(paths, 12)
+
+
+def test_export_after_a_withdrawal_replaces_the_one_with_more_prints(store, tmp_path):
+    print_coupons(store, 1)
+    store.client.select_offer(["apple"], checkout_id=(checkout_id := f"c{1:024x}-1"))
+    before = export_totals(store, tmp_path / "before.csv")
+    store.client.withdraw_checkout(checkout_id)
+    assert_bill([before, export_totals(store, tmp_path / "after.csv")], 1)
+
+
+@pytest.mark.parametrize("backup_age_s", [None, 0.0, DAY_S], ids=["wiped", "same day", "day before"])
+def test_exports_from_before_and_after_the_loss_of_a_state_are_added(store, tmp_path, backup_age_s):
+    print_coupons(store, 1)
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "backup")
+    store.start_client()
+    store.skip_time(backup_age_s or 0.0)
+    print_coupons(store, 10)
+    before = export_totals(store, tmp_path / "before.csv")
+    store.client.close()
+    shutil.rmtree(store.directory)
+    if backup_age_s is not None:
+        shutil.copytree(tmp_path / "backup", store.directory)
+    for _ in range(2):
+        store.start_client()
+        print_coupons(store, 2)
+        store.client.close()
+    assert_bill([before, export_totals(store, tmp_path / "after.csv")], 15)
+
+
+def test_copy_of_an_export_counts_once_or_is_refused_after_a_spreadsheet_has_changed_it(store, tmp_path):
+    print_coupons(store, 2)
+    original, copy = export_totals(store, tmp_path / "original.csv"), tmp_path / "copy.csv"
+    text = original.read_text().replace(STORE_ID, "0004")
+    original.write_text(text)
+    copy.write_text(text.replace("0004,", "4,", 1))
+    assert_bill([original, copy], 2)
+    copy.write_text(text.replace(",2,2,", ",3,2,"))
+    assert "different totals of store_id '0004'" in run_totals(original, copy, exit_code=1)
+    copy.write_text("\n".join(line.rpartition(",")[0] for line in text.replace("0004,", "4,", 1).splitlines()))
+    assert "copy.csv has store_id '4' without a revision" in run_totals(original, copy, exit_code=1)
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [
@@ -133,6 +218,7 @@ def test_files_are_summed_and_each_day_of_a_store_counts_once(tmp_path):
         (HEADER + "1,2027-03-01,tea,1,0\n" * 2, "line 3: store_id '1' has offer_id 'tea' for 2027-03-01 on line 2"),
         ("1,2027-03-01,tea,1,0\n" + HEADER, "line 1: totals are above the header"),
         ("offer_id,prints,redemptions\ntea,1,0", "lacks the column date"),
+        (HEADER[:-1] + ",revision\n1,2027-03-01,tea,1,0,7", "revision '7' is not"),
     ],
 )
 def test_invalid_file_is_refused(tmp_path, text, message):

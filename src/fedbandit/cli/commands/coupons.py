@@ -129,7 +129,7 @@ def import_coupons(
     "key_names",
     type=click.Choice(totals_files.KEY_NAMES),
     multiple=True,
-    help="Sum by these columns; repeatable. [default: date and offer_id, and for stores also store_id]",
+    help="Sum by these columns; repeatable. [default: date and offer_id, and for stores also store_id and revision]",
 )
 @click.option("--first-day", type=click.DateTime(["%Y-%m-%d"]), metavar="DATE", help="Such as 2027-03-01.")
 @click.option("--last-day", type=click.DateTime(["%Y-%m-%d"]), metavar="DATE", help="It is included.")
@@ -153,14 +153,26 @@ def print_totals(
         raise click.UsageError(f"--last-day {last_day.date()} is before --first-day {first_day.date()}")
     paths = tuple({path.resolve(): path for path in paths or [Path("store.toml")]}.values())
     has_files = any(path.suffix != ".toml" for path in paths)
-    key_names = tuple(dict.fromkeys(key_names)) or totals_files.KEY_NAMES[has_files:]
+    key_names = tuple(dict.fromkeys(key_names)) or (
+        totals_files.KEY_NAMES[1:] if has_files else totals_files.EXPORT_KEY_NAMES
+    )
     totals = totals_files.TotalsSum(key_names, *(each.date() if each else None for each in (first_day, last_day)))
-    for path in paths:
+    kept_rows: dict[Path, list[totals_files.TotalsRow]] = {}
+
+    def read_rows(path: Path) -> list[totals_files.TotalsRow]:
+        """A running store or a pipe would give other rows the second time."""
+        if (rows := kept_rows.get(path)) is not None:
+            return rows
         if path.suffix == ".toml":
             config, state_directory = load_store_config(path)
-            totals.add_rows(path, totals_files.read_store_rows(config.store_id, state_directory))
+            rows = totals_files.read_store_rows(config.store_id, state_directory)
         else:
-            totals.add_rows(path, totals_files.read_file_rows(path, CsvOptions(encoding, decimal_mark, date_order)))
+            rows = totals_files.read_file_rows(path, CsvOptions(encoding, decimal_mark, date_order))
+        if has_files and (path.suffix == ".toml" or not path.is_file()):
+            kept_rows[path] = rows
+        return rows
+
+    totals.add_files(paths, read_rows)
     click.echo(totals.format_csv(), nl=False)
     if has_files:
         click.echo(f"Summed {len(paths):,} files, which name {totals.store_count:,} stores.", err=True)

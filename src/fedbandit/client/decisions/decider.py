@@ -106,6 +106,8 @@ class Decider:
         self._open.campaign_offset_s = timeline.campaign_offset_s
         self._set_time_zone()
         self._replay_events()
+        if not is_original:
+            self._open.totals.mark_as_copy()
         self._advance_learner(timeline.get_campaign_s())
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
             planner.cancel_plan()

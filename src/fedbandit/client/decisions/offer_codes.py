@@ -12,8 +12,9 @@ from fedbandit.client.storage.records import Records, Section
 
 NO_OFFER_CODE = 0
 MAX_CODE = 2**16 - 1
-RETIRED_CODE_COUNT = 10_000
-"""A late redemption counts in its offer's totals while the offer has its code: 33 weeks at 300 new offers a week."""
+RETIRED_CODE_COUNT = 40_000
+"""A late redemption counts in its offer's totals while the offer has its code. The other codes suffice for the
+learner's offers and a whole new catalogue."""
 
 
 class _CodesRecord(msgspec.Struct, array_like=True):
@@ -28,8 +29,12 @@ class OfferCodes:
         record = saved.decode_section(Section.OFFER_CODES, _CodesRecord) or _CodesRecord()
         self._set_codes(record.codes)
         self._issued_count = self._saved_issued_count = record.issued_count
+        self._current_ids: tuple[str, ...] = ()
 
     def set_offers(self, offer_ids: Sequence[str]) -> None:
+        if tuple(offer_ids) == self._current_ids:
+            return
+        self._current_ids = tuple(offer_ids)
         codes = {offer_id: self.codes.get(offer_id) or self._issue_code() for offer_id in offer_ids}
         retired = (item for item in self.codes.items() if item[0] not in codes)
         self._set_codes(codes | dict(itertools.islice(retired, RETIRED_CODE_COUNT)))

@@ -170,7 +170,7 @@ class OpenDecisions:
         block.states[index] = ABSENT
         offer_id, decision_s = self._decode_entry(block, index)
         self._learner.remove_decision(offer_id, decision_s, block.levels[index])
-        self.totals.add_print(offer_id, decision_s + self.campaign_offset_s, -1)
+        self.totals.remove_print(offer_id, decision_s + self.campaign_offset_s)
         return True
 
     def evict_blocks(self, now_s: float, unsaved: Records, excess_s: float = 0.0) -> None:
