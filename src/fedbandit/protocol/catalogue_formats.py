@@ -44,8 +44,7 @@ def convert_catalogue(encoded: bytes, catalogue_format: int) -> bytes:
 def remove_later_fields(catalogue: Catalogue) -> Catalogue:
     """Keep the fields of format 1, which suffice once `limit_to_profile` has been applied."""
     offers = tuple(Offer(**{name: getattr(each, name) for name in FORMAT_1_OFFER_FIELDS}) for each in catalogue.offers)
-    fields: dict[str, Any] = {name: getattr(catalogue, name) for name in _FORMAT_1_CATALOGUE_FIELDS}
-    return Catalogue(**fields | {"offers": offers})
+    return Catalogue(offers, **{name: getattr(catalogue, name) for name in _FORMAT_1_CATALOGUE_FIELDS - {"offers"}})
 
 
 def decode_catalogue(encoded: bytes) -> Catalogue:

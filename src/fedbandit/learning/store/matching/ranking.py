@@ -131,7 +131,7 @@ class MatchedRanking(Ranking):
 
     def _list_indexes(self) -> FloatArray:
         """An inactive offer has 0."""
-        indexes = np.maximum(np.fromiter(self._indexes, float, len(self._indexes)), 0.0)
+        indexes: FloatArray = np.maximum(np.fromiter(self._indexes, float, len(self._indexes)), 0.0)
         if self.leader_id is not None:
             indexes[self._leader] = self._compute_index(self._leader)
         return indexes
@@ -144,7 +144,7 @@ class MatchedRanking(Ranking):
         """Only NumPy visits each offer, because a terminal's timeout must not depend on which levels are new."""
         indexes = self._list_indexes()
         scores = self._factors * indexes
-        self._levels, self._scored_indexes = levels, indexes.data
+        self._levels, self._scored_indexes = levels, indexes.data.cast("B").cast("d")
         self._factor_rows = [row.data for row in self._factors]
         self._orders, self._last_pairs = [], []
         for order_levels in ([0], sorted(levels - {0})):
