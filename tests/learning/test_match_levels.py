@@ -1,5 +1,7 @@
 """The lifts of match levels in one store's learner."""
 
+import itertools
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -90,6 +92,22 @@ def test_shared_lifts_outlast_the_offers_that_showed_them():
     store.set_catalogue(replace(store.catalogue, offers=create_catalogue(16).offers[8:]))
     lifts = store.get_lifts()[:, :8]
     assert lifts[3] / lifts[1] == pytest.approx(16 / 3, rel=0.35)
+
+
+def test_hundreds_of_ended_offers_with_a_few_decisions_each_keep_the_shared_lifts():
+    shares = np.array([0.97, 0.01, 0.01, 0.01])
+    store = MatchedStore(np.outer([1, 2, 4, 8], np.full(1208, 0.015)), create_catalogue(1200), level_shares=shares)
+    for offer, level in zip(range(1200), itertools.cycle([0, 3])):
+        store.learner.sample_levels({str(offer): 3}, None)
+        for _ in range(2):
+            store.learner.add_checkout(str(offer), level)
+            if store.rng.random() < store.rates[level, offer]:
+                store.learner.add_redemption(str(offer), store.now_s, 0, level)
+    store.now_s += DAY_S
+    store.set_catalogue(store.catalogue)
+    store.set_catalogue(replace(store.catalogue, offers=create_catalogue(1208).offers[1200:]))
+    lifts = store.get_lifts()[:, 0]
+    assert lifts[3] / lifts[0] == pytest.approx(8, rel=0.45)
 
 
 @pytest.mark.parametrize("has_refreshed", [False, True])

@@ -20,7 +20,7 @@ _POOLED_SAMPLE_COUNT = 4.0  # The samples that the shares over all offers stand 
 _STORE_LEVEL_VARIANCE = 0.05  # Of a store's shared log lift around the chain's.
 _OTHER_LEVEL_SIZE = 0.7  # The shape of their ratio's prior, if the store's levels mean something else.
 _MIN_SAMPLE_COUNT = 1e-3
-_ENDED_VIEW_VARIANCE = 10.0  # An ended offer is compared only with itself.
+_ENDED_COMMON_VARIANCE = 1.0  # Of the common factor of the offers that end together.
 
 
 @functools.lru_cache(maxsize=4)
@@ -64,7 +64,8 @@ def refresh_lifts(
     loadings = priors.loadings[slots, : priors.factor_count[slots].max()]
     view_variance = priors.variance[slots] + (loadings[:, 1:] ** 2).sum(axis=1) + parameters.drift_variance
     common_variance = loadings[:, 0, 0] ** 2 + parameters.drift_variance
-    counts = _collect_counts(cells, priors.rate[slots, None])
+    cells[layout.VIEW_RATE], cells[layout.VIEW_VARIANCE] = priors.rate[slots, None], view_variance[:, None]
+    counts = _collect_counts(cells)
     # The chain's counts show the lifts, and the store's own posterior gives their common factor.
     chain_counts = priors.level_counts[slots, :, : cells.shape[2]].swapaxes(0, 1)
     trust = _compute_chain_trust(counts, chain_counts, view_variance[:, None], common_variance, parameters)
@@ -108,18 +109,20 @@ def refresh_lifts(
 def end_offers(state: MatchState, columns: IndexArray, parameters: MatchParameters) -> None:
     """Keep what the offers in `columns` show about the shared lifts, and forget their departures."""
     cells = state.cells.take(columns, axis=-1)
-    rates = (sum_levels(cells[layout.REDEEMED]) + 1.0) / (sum_levels(cells[layout.MATURE_COUNT]) + 1.0)
-    forms = Likelihood(_collect_counts(cells, rates), _ENDED_VIEW_VARIANCE, parameters).forms
+    forms = Likelihood(_collect_counts(cells), cells[layout.VIEW_VARIANCE, :, :1], parameters).forms
+    precision = forms[..., -2:-1, -2:-1] + 1.0 / _ENDED_COMMON_VARIANCE
+    forms -= forms[..., -2:-1] * forms[..., -2:-1, :] / precision  # Integrates their common factor out.
+    forms[..., -1:, -1:] += np.log(precision)
     forms[..., -2, :] = forms[..., -2] = 0.0
     state.ended_forms[:] += forms
     state.cells[: layout.LIFT, ..., columns] = 0.0
 
 
-def _collect_counts(cells: Table, rates: Table) -> Counts:
+def _collect_counts(cells: Table) -> Counts:
     samples, redeemed = cells[layout.SAMPLE_COUNT], cells[layout.REDEEMED]
     pooled = sum_offers(samples) + _MIN_SAMPLE_COUNT
     samples = samples + pooled * (_POOLED_SAMPLE_COUNT / sum_levels(pooled))
-    expected = np.maximum(cells[layout.MATURE_COUNT], redeemed) * rates
+    expected = np.maximum(cells[layout.MATURE_COUNT], redeemed) * cells[layout.VIEW_RATE]
     return Counts(redeemed, expected, samples / sum_levels(samples), cells[layout.LIFT])
 
 

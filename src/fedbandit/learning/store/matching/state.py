@@ -14,7 +14,9 @@ DECISION_COUNT = 1
 MATURE_COUNT = 2  # The expected number of decisions whose redemption would have been reported.
 REDEEMED = 3
 LIFT = 4  # What a decision adds to the offer's exposure.
-CELL_ROW_COUNT = 5
+VIEW_RATE = 5  # With VIEW_VARIANCE, the offer's prior at its last refresh, which is the same for all levels.
+VIEW_VARIANCE = 6
+CELL_ROW_COUNT = 7
 
 # Rows of `MatchState.totals`.
 MATCHED_COUNT = 0  # Decisions with levels, exponentially weighted.
@@ -51,5 +53,5 @@ class MatchState(NamedTuple):
     def select_columns(self, sources: IndexArray) -> Self:
         """Return the state with the offers in the columns `sources`. The source -1 is a new offer."""
         new_column = np.zeros((*self.cells.shape[:-1], 1), self.cells.dtype)
-        new_column[LIFT] = 1.0
+        new_column[LIFT:] = 1.0
         return self._replace(cells=np.concatenate([self.cells, new_column], axis=-1).take(sources, axis=-1))

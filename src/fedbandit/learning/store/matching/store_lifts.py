@@ -36,7 +36,8 @@ class StoreLifts:
     def set_state(self, state: MatchState) -> None:
         """A memory view reads and writes one cell three times as fast as an array."""
         self._state, self._column_count = state, state.cells.shape[-1]
-        self._samples, self._decisions, _, self._redeemed, self._lifts = (row.reshape(-1).data for row in state.cells)
+        rows = [row.reshape(-1).data for row in state.cells]
+        self._samples, self._decisions, _, self._redeemed, self._lifts, *_ = rows
 
     def set_offers(self, sources: IntArray, ended_columns: list[int], has_new_offers: bool) -> None:
         """`sources` has each column's previous one, or -1. `ended_columns` are previous ones too."""
