@@ -1,206 +1,213 @@
-"""The share of seeds on which one store passes each scenario of its tests, and the scenario's mean figure.
+"""The share of stores that pass each scenario of the store's tests, and the scenario's mean figure.
 
-    python -m experiments.store_learner.scenarios [--seeds 20] [--match REGEX] [PARAMETER=VALUE]...
+    python -m experiments.store_learner.scenarios [--stores 100] [--seed 0] [--match REGEX] [PARAMETER=VALUE]...
 
-A test has one to eight seeds, which says little about the next seed. These runs use seeds from 1000, and call
-`StoreLearner` without a client. `random-timing` is the property of tests/client/test_report_timing.py.
+A test has one to eight seeds, which says little about the next seed. Here each scenario runs in many independent
+stores of a `StorePopulation`, in steps of an hour. The figure is the share of the decisions that the first offer gets,
+or of those that it does not get, or of the attainable value that is earned.
 """
 
 import argparse
-import heapq
 import re
-from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from types import SimpleNamespace
 
-import msgspec
 import numpy as np
 
+from fedbandit.learning import constants
 from fedbandit.learning.store import parameters
-from fedbandit.learning.store.learner import StoreLearner
-from fedbandit.learning.view.delay import get_delay_bins
+from fedbandit.learning.store.priors import Offers
+from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.client import test_report_timing as timing_tests
-from tests.client.report_timing import DAY_COUNT, TIMINGS, Case, draw_case, run_baseline
-from tests.learning.samples import START_S, create_catalogue
-from tests.learning.test_store_learner import LoneStore
-
-FIRST_SEED = 1000
-MAX_CHECKOUTS_PER_DAY = 8000
-DAY = {"count": 1080, "interval_s": 80.0}
-RATES = [0.09, 0.06, 0.04, 0.03]
+from fedbandit.simulation.engine import Customers, Settings, Step
+from fedbandit.simulation.population import StorePopulation
+from fedbandit.simulation.scenarios import generate_workload
+from fedbandit.simulation.workload import Campaign
 
 
-def create_store(rates, median_days, log_sd, window_days, seed):
-    store = LoneStore(rates, median_days * DAY_S, seed, outcome_window_s=max(window_days * DAY_S, 30.0))
-    store.delay_log_sd = log_sd
-    return store
+@dataclass(frozen=True)
+class Scenario:
+    """Times are in days.
+
+    Attributes:
+        get_factors: The factors of `rates` at a time.
+        draw_reports: The times of the reports, from the decisions' times and offers and a random source.
+        forced_hours: The first hours, in which every offer gets the same number of decisions.
+    """
+
+    limit: float
+    figure: str
+    days: tuple[float, float]
+    rates: tuple = (0.08, 0.01, 0.03, 0.035, 0.04, 0.045)
+    values: tuple | float = (1, 3, 1, 1, 1, 1)
+    checkouts_per_day: int = 3000
+    open_hour_count: int = 24
+    get_window: Callable = lambda day: 30 / DAY_S
+    get_factors: Callable = lambda day: 1.0
+    draw_reports: Callable | None = None
+    forced_hours: int = 0
+    prior_rates: tuple = field(default=())
 
 
-def serve_days(store, day_count, is_nightly=False):
-    """Return the first offer's share of each day."""
-    shares = []
-    for _ in range(day_count):
-        if is_nightly:
-            store.min_report_s = store.now_s + DAY_S
-        shares.append((store.serve_checkouts(**DAY) == 0).mean())
-    return np.array(shares)
+def delay_by(median, log_sd):
+    return lambda days, offers, rng: days + median * rng.lognormal(0, log_sd, len(days))
 
 
-def run_fall(seed, median_days, log_sd, window_days, fallen_rate, days, is_nightly=False):
-    store = create_store(RATES, median_days, log_sd, window_days, seed)
-    serve_days(store, 6, is_nightly)
-    store.rates[0] = fallen_rate
-    return 1 - serve_days(store, days.stop, is_nightly)[days].mean()
+def change_delays(day, before, after):
+    return lambda days, *arguments: np.where(days < day, before(days, *arguments), after(days, *arguments))
 
 
-def run_common_change(seed, rate_factor, median_days):
-    store = create_store(RATES, 1, 0.3, 14, seed)
-    serve_days(store, 6)
-    store.rates, store.median_delay_s = rate_factor * store.rates, median_days * DAY_S
-    return serve_days(store, 10).mean()
+def batch_reports(draw_reports=lambda days, *_: days, interval=1, share=1.0):
+    def draw_batches(days, offers, rng):
+        reports = draw_reports(days, offers, rng)
+        return np.where(rng.random(len(days)) < share, np.ceil(reports / interval) * interval, reports)
+
+    return draw_batches
 
 
-def run_interruption(seed):
-    store = create_store([0.09, 0.04, 0.03], 1.5, 0.3, 7, seed)
-    serve_days(store, 6)
-    store.min_report_s = store.now_s + 2 * DAY_S
-    return serve_days(store, 4).mean()
+def hold_reports(draw_reports, start, end):
+    return lambda *arguments: np.where((start <= (days := draw_reports(*arguments))) & (days < end), end, days)
 
 
-def run_growing_delays(seed, old_window_days, counts, interval_s, first_index=0):
-    store = create_store([0.09, 0.03, 0.04, 0.05], 0, 0.4, old_window_days, seed)
-    store.serve_checkouts(counts[0], interval_s)
-    store.catalogue, store.median_delay_s = create_catalogue(4, outcome_window_s=7 * DAY_S), 2.2 * DAY_S
-    store.pause_offers()
-    return (store.serve_checkouts(counts[1], interval_s)[first_index:] == 0).mean()
+def report_at_weekends(days, offers, rng):
+    return days // 7 * 7 + rng.uniform(np.maximum(days % 7, 5), 7)
 
 
-def run_weekend_redemptions(seed):
-    store, served = create_store([0.09, 0.04, 0.03], 0, 0, 30, seed), []
-    for _ in range(21 * 1080):
-        week_s = (store.now_s - START_S) % (7 * DAY_S)
-        store.median_delay_s = store.rng.uniform(max(week_s, 5 * DAY_S), 7 * DAY_S) - week_s
-        served.extend(store.serve_checkouts(1, interval_s=80.0))
-    return (np.reshape(served, (21, -1)) == 0).mean(axis=1)[8:].min()
+def scale_all(start, end, factor):
+    return lambda day: factor if start <= day < end else 1.0
 
 
-def run_late_arrival(seed, first_count, offers, count):
-    store = LoneStore([0.0, 0.03, 0.035, 0.04, 0.045], seed=seed)
-    store.serve_checkouts(first_count, interval_s=30.0, offers=offers)
-    store.rates[0] = 0.08
-    return (store.serve_checkouts(count, interval_s=30.0)[-1000:] == 0).mean()
+def scale_first(start, end, factor, offer_count=4):
+    return lambda day: np.append(factor if start <= day < end else 1.0, np.ones(offer_count - 1))
 
 
-def run_wrong_prior_rate(seed):
-    store = LoneStore([0.09, 0.06, 0.05, 0.04], seed=seed)
-    offers = zip(store.catalogue.offers, [0.01, 0.06, 0.05, 0.04], strict=True)
-    offers = tuple(msgspec.structs.replace(offer, prior_rate=rate) for offer, rate in offers)
-    store.learner.set_offers(msgspec.structs.replace(store.catalogue, offers=offers), None, store.now_s)
-    return (store.serve_checkouts(4000, interval_s=60.0)[-1000:] == 0).mean()
+def with_window(window, scenario, **fields):
+    return replace(scenario, get_window=lambda day: window, **fields)
 
 
-def run_month(case):
-    """Return the expected value that a learner earns on each day."""
-    learner, rng, catalogue = (
-        StoreLearner(0.0),
-        np.random.default_rng([case.seed, 2]),
-        case.create_catalogue(),
-    )
-    learner.set_offers(catalogue, None, 0.0)
-    learner.advance(0.0)
-    reports, earned, next_view_s = [], np.zeros(DAY_COUNT), 0.0
-    for day, rates, times_s, end_s in case.generate_steps():
-        for time_s in [*times_s, end_s]:
-            while reports and reports[0][0] <= time_s:
-                report_s, offer_id, decision_s = heapq.heappop(reports)
-                learner.add_redemption(offer_id, decision_s, get_delay_bins(report_s - decision_s))
-            if time_s < end_s:
-                learner.add_checkout(offer_id := learner.ranking.leader_id)
-                offer = int(offer_id)
-                earned[day] += rates[offer] * case.values[offer]
-                if rng.random() < rates[offer]:
-                    heapq.heappush(reports, (case.timings[offer].draw_report_s(time_s, rng), offer_id, time_s))
-        if case.view_rates is not None and end_s >= next_view_s:
-            learner.set_offers(catalogue, case.create_model(end_s), end_s)
-            next_view_s = end_s + 3 * HOUR_S
-        learner.advance(end_s)
-    return earned
-
-
-def run_case(seed, days=slice(-7, None), reduce=np.mean, timing="immediate", **fields):
-    timings = [TIMINGS.get(timing, timing)] * len(fields.get("rates", timing_tests.RATES))
-    case = replace(Case(seed, timing_tests.VALUES, timing_tests.RATES, timings), **fields)
-    best_value = (case.rates * case.values).max() * np.mean(case.hourly_factors) * case.checkouts_per_day
-    return reduce(run_month(case)[days]) / best_value
-
-
-def run_random_timing(seed):
-    case = draw_case(seed)
-    case = replace(case, checkouts_per_day=min(case.checkouts_per_day, MAX_CHECKOUTS_PER_DAY))
-    return run_month(case)[-7:].sum() / run_baseline(case)[-7:].sum()
-
-
-LATE_IMPORT = replace(TIMINGS["nightly"], window_s=7 * DAY_S, skipped_batches=range(10, 11))
-WEEKENDS = {"values": np.ones(60), "rates": np.append(np.linspace(0.02, 0.05, 59), 0.09)}
+PRINTED, SLOW, NIGHTLY = delay_by(1.5, 0.3), delay_by(2.2, 0.4), batch_reports()
+FALL = Scenario(0.7, "others", (10, 12), (0.09, 0.06, 0.04, 0.03), 1, 1080, get_factors=scale_first(6, 99, 2 / 9))
+LONG_FALL = with_window(14, FALL, days=(12, 16), draw_reports=delay_by(1, 1))
+COMMON = with_window(14, FALL, limit=0.75, figure="first", days=(6, 16), get_factors=lambda day: 1.0)
+GROWTH = Scenario(0.95, "first", (11.6, 18.5), (0.09, 0.03, 0.04, 0.05), 1, 8640, get_window=lambda day: 7)
+ARRIVAL = Scenario(0.5, "first", (4.2, 4.55), (0.08, 0.03, 0.035, 0.04, 0.045), 1, 2880)
+THREE = replace(COMMON, rates=(0.09, 0.04, 0.03))
+MONTH = Scenario(0.93, "value", (23, 30))
 SCENARIOS = {
-    "K233 fall": (0.7, lambda seed: run_fall(seed, 1.5, 0.3, 7, 0.02, slice(4, 6))),
-    "K233 fall to 0": (0.7, lambda seed: run_fall(seed, 1, 1, 14, 0.0, slice(6, 10))),
-    "K233 long window": (0.7, lambda seed: run_fall(seed, 1, 1, 14, 0.02, slice(6, 10))),
-    "K233 nightly": (0.7, lambda seed: run_fall(seed, 1.5, 0.3, 7, 0.02, slice(5, 6), is_nightly=True)),
-    "K234 delays grow": (0.95, lambda seed: run_growing_delays(seed, 7, (100_000, 60_000), 10.0)),
-    "closed evidence": (0.95, lambda seed: run_growing_delays(seed, 7, (70_000, 61_000), 10.0, 26_000)),
-    "K242 unredeemable": (0.5, lambda seed: run_late_arrival(seed, 1000, range(5), 12_000)),
-    "late arrival": (0.75, lambda seed: run_late_arrival(seed, 8640, None, 28_800)),
-    "windows grow": (0.8, lambda seed: run_growing_delays(seed, 0, (6000, 15_000), 60.0)),
-    "all fall": (0.75, lambda seed: run_common_change(seed, 1 / 3, 1)),
-    "all slow down": (0.75, lambda seed: run_common_change(seed, 1, 6)),
-    "interruption": (0.95, run_interruption),
-    "weekend reports": (0.8, run_weekend_redemptions),
-    "wrong prior_rate": (0.5, run_wrong_prior_rate),
-    **{
-        f"month: {name}": (0.93, lambda seed, fields=fields: run_case(seed, **fields))
-        for name, fields in timing_tests.SCENARIOS.items()
+    "K233 fall": with_window(7, FALL, draw_reports=PRINTED),
+    "K233 to 0": replace(LONG_FALL, get_factors=scale_first(6, 99, 0.0)),
+    "K233 long window": LONG_FALL,
+    "K233 nightly": with_window(7, FALL, days=(11, 12), draw_reports=batch_reports(PRINTED)),
+    "K234 delays grow": replace(GROWTH, draw_reports=change_delays(11.6, delay_by(0, 0), SLOW)),
+    "windows grow": replace(
+        GROWTH,
+        limit=0.8,
+        days=(4.2, 14.6),
+        checkouts_per_day=1440,
+        get_window=lambda day: 30 / DAY_S if day < 4.2 else 7,
+        draw_reports=change_delays(4.2, delay_by(0, 0), SLOW),
+    ),
+    "K242 unredeemable": replace(ARRIVAL, forced_hours=8, get_factors=scale_first(0, 1 / 3, 0.0, 5)),
+    "late arrival": replace(ARRIVAL, limit=0.75, days=(12.65, 13), get_factors=scale_first(0, 3, 0.0, 5)),
+    "all fall": replace(COMMON, get_factors=scale_all(6, 99, 1 / 3), draw_reports=delay_by(1, 0.3)),
+    "all slow down": replace(COMMON, draw_reports=change_delays(6, delay_by(1, 0.3), delay_by(6, 0.3))),
+    "interruption": with_window(7, THREE, limit=0.95, days=(6, 10), draw_reports=hold_reports(PRINTED, 6, 8)),
+    "weekend reports": with_window(30, THREE, limit=0.9, days=(8, 21), draw_reports=report_at_weekends),
+    "wrong prior_rate": Scenario(
+        0.5, "first", (2.1, 2.8), (0.09, 0.06, 0.05, 0.04), 1, 1440, prior_rates=(0.01, 0.06, 0.05, 0.04)
+    ),
+    "nightly": with_window(2, MONTH, draw_reports=NIGHTLY),
+    "mostly nightly": with_window(2, MONTH, draw_reports=batch_reports(share=0.9)),
+    "weekly": with_window(8, MONTH, draw_reports=batch_reports(interval=7)),
+    "nightly, after the window": replace(MONTH, draw_reports=NIGHTLY),
+    "slow best offer": with_window(7, MONTH, draw_reports=lambda days, offers, rng: days + 2 * (offers == 0)),
+    "outage": replace(MONTH, get_factors=scale_all(2, 4, 0.0)),
+    **{  # The outage ends at each position within a cohort.
+        f"launch outage of {hours} h": replace(MONTH, days=(8, 12), get_factors=scale_all(0, hours / 24, 0.0))
+        for hours in (47, 48, 49)
     },
-    "month: fivefold weekends": (
+    "never redeemed": replace(MONTH, rates=(0.08, 0, 0.03, 0.035, 0.04, 0.045), values=(1, 3**10, 1, 1, 1, 1)),
+    "fivefold weekends": Scenario(
         0.93,
-        lambda seed: run_case(seed, slice(-14, None), hourly_factors=(0.5,) * 120 + (2.5,) * 48, **WEEKENDS),
+        "value",
+        (16, 30),
+        (0.09, *np.linspace(0.02, 0.05, 59)),
+        1,
+        get_factors=lambda day: 0.5 + 2 * (day % 7 >= 5),
     ),
-    "month: low launch": (
-        0.9,
-        lambda seed: run_case(seed, slice(9, 16), checkouts_per_day=2000, outage_days=range(2), outage_factor=0.2),
+    "low launch": replace(MONTH, limit=0.9, days=(9, 16), checkouts_per_day=2000, get_factors=scale_all(0, 2, 0.2)),
+    "late import": with_window(
+        7, MONTH, limit=0.85, days=(10, 12), open_hour_count=14, draw_reports=hold_reports(NIGHTLY, 9.5, 11)
     ),
-    "month: late import": (0.85, lambda seed: run_case(seed, slice(10, 14), np.min, LATE_IMPORT, open_hour_count=14)),
-    "month: nightly outage": (
-        0.9,
-        lambda seed: run_case(seed, slice(13, 20), timing="nightly", open_hour_count=14, outage_days=range(10, 13)),
+    "nightly outage": with_window(
+        2, MONTH, limit=0.9, days=(13, 20), open_hour_count=14, get_factors=scale_all(10, 13, 0.0), draw_reports=NIGHTLY
     ),
-    "random-timing": (0.9, run_random_timing),
 }
-"""By name, the limit that the figure must exceed, and the function of the seed that returns it."""
 
 
-def run_scenario(name, seed, overrides):
-    parameters.STORE = parameters.STORE._replace(**overrides)
-    return SCENARIOS[name][1](seed)
+def create_population(scenario, workload, seed):
+    no_end_s = np.full(workload.offer_count, np.inf)
+    campaign = Campaign(np.inf, workload.offer_value, workload.offer_start_s, no_end_s, workload.segment)
+    settings = Settings(seed, redemption_delay_s=1.0 * bool(scenario.draw_reports))
+    stores, rng = StorePopulation(campaign, settings, records_outcomes=True), np.random.default_rng([seed, 2])
+    add_redemptions = stores._queue.add_redemptions
+    stores._queue.add_redemptions = lambda batch: add_redemptions(
+        batch._replace(report_s=DAY_S * scenario.draw_reports(batch.decision_s / DAY_S, batch.offers, rng))
+    )
+    stores._assign_columns(no_end_s > 0, 0.0)
+    if scenario.prior_rates:
+        prior = create_default_prior(workload.offer_value, np.array(scenario.prior_rates), 0.0)
+        probability = prior.outlier_probability + constants.PRIOR_RATE_ERROR_PROBABILITY
+        stores._default_prior = replace(prior, outlier_probability=probability)
+    return stores
+
+
+def run_scenario(scenario, store_count, seed=0):
+    """Return each store's figure."""
+    rates, rng, ones = np.array(scenario.rates), np.random.default_rng(seed), np.ones(store_count, np.int64)
+    values, workload = np.ones(len(rates)) * scenario.values, generate_workload("launch-day", store_count)
+    offer_arrays = {"offer_value": values, "offer_start_s": 0 * values, "offer_end_s": np.inf * values}
+    workload = replace(workload, redemption_rate=np.outer(ones, rates)[None], **offer_arrays)
+    customers, stores = Customers(workload, Settings(), rng), create_population(scenario, workload, seed)
+    totals, window = SimpleNamespace(first=0.0, others=0.0, value=0.0, count=0, best_value=0.0), None
+    for hour in range(round(24 * scenario.days[1])):
+        day, count = hour / 24, scenario.checkouts_per_day // scenario.open_hour_count
+        if (hour - 7) % 24 >= scenario.open_hour_count:
+            continue
+        if window != (window := scenario.get_window(day)):
+            facts = stores._offer_facts
+            stores._offer_facts = Offers.create(facts.values, facts.end_s, np.full(len(rates), window * DAY_S))
+            stores._packed_slots.clear()
+        customers.rates[:] = rates * scenario.get_factors(day + 1e-9)
+        step = Step(
+            hour * HOUR_S, (hour + 1) * HOUR_S, count * ones, customers.active, ones > 0, customers, workload, rng
+        )
+        for offer in range(len(rates) * (hour < scenario.forced_hours)):
+            stores.run_shared_decisions(step, np.arange(store_count), offer * ones, (count - 1) // len(rates) * ones)
+        outcomes = stores.run_private_decisions(step)
+        if day >= scenario.days[0]:
+            revenue = customers.rates[0] * values
+            totals.first += np.bincount(outcomes.stores, outcomes.shown * (outcomes.offers == 0))
+            totals.value += np.bincount(outcomes.stores, outcomes.shown * revenue[outcomes.offers])
+            totals.count, totals.best_value = totals.count + count, totals.best_value + count * revenue.max()
+    share = totals.first / totals.count
+    return {"first": share, "others": 1 - share, "value": totals.value / totals.best_value}[scenario.figure]
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("overrides", nargs="*")
-    parser.add_argument("--seeds", type=int, default=20)
-    parser.add_argument("--first-seed", type=int, default=FIRST_SEED)
+    parser.add_argument("--stores", type=int, default=100)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--match", default="")
-    parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     overrides = {name: float(value) for name, value in (each.split("=") for each in options.overrides)}
-    seeds = range(options.first_seed, options.first_seed + options.seeds)
-    with ProcessPoolExecutor(options.processes) as pool:
-        names = [name for name in SCENARIOS if re.search(options.match, name)]
-        futures = {name: [pool.submit(run_scenario, name, seed, overrides) for seed in seeds] for name in names}
-        for name in names:
-            figures, limit = np.array([each.result() for each in futures[name]]), SCENARIOS[name][0]
-            passed, worst = (figures > limit).mean(), f"{figures.min():.2f} (seed {seeds[figures.argmin()]})"
-            print(f"{name:42} limit {limit:.2f}  passed {passed:4.0%}  mean {figures.mean():.3f}  worst {worst}")
+    parameters.STORE = parameters.STORE._replace(**overrides)
+    for name, scenario in SCENARIOS.items():
+        if re.search(options.match, name):
+            figures, limit = run_scenario(scenario, options.stores, options.seed), scenario.limit
+            print(f"{name:26} limit {limit:.2f}  passed {(figures > limit).mean():4.0%}  mean {figures.mean():.3f}")
 
 
 if __name__ == "__main__":

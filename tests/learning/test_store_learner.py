@@ -22,8 +22,6 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import ProtocolError
 from tests.learning.samples import START_S, create_catalogue, draw_extreme_model
 
-LATE_FALL = pytest.mark.xfail(raises=AssertionError, reason="a fall within the window is taken for late reports")
-
 
 class LoneStore:
     """A learner with customers who redeem after a lognormal delay."""
@@ -81,7 +79,7 @@ def capture_result(store, module, function_name):
         results.append(function(*arguments))
         return results[-1]
 
-    store.learner._has_new_offers = True
+    store.learner._has_new_prior = True
     with mock.patch.object(module, function_name, record_result):
         store.learner.advance(store.now_s)
     return results[0]
@@ -136,6 +134,16 @@ def test_store_leaves_a_leader_whose_rate_falls_to_zero():
     assert store.serve_checkouts(1_000).mean() < 0.3
 
 
+def test_busy_store_returns_to_its_leader_after_a_stock_out():
+    """The leader has 100,000 decisions, so the least share of open reports would stand for many of them."""
+    store = LoneStore([0.08, 0.18])
+    store.serve_checkouts(100_000, interval_s=0.5)
+    store.rates[1] = 0.02
+    assert store.serve_checkouts(10_000, interval_s=0.5)[-2_000:].mean() < 0.1
+    store.rates[1] = 0.18
+    assert store.serve_checkouts(40_000, interval_s=0.5)[-10_000:].mean() > 0.9
+
+
 def create_precise_model(rates, time_s, **prior_fields):
     prior = dataclasses.replace(
         create_default_prior(np.ones(len(rates)), np.array(rates), time_s),
@@ -179,8 +187,8 @@ def test_offer_that_many_stores_lack_is_expected_to_return_where_it_was_redeemed
             store.serve_checkouts(1000, interval_s=3.6)
         return capture_result(store, posterior, "filter_cohorts").return_hazard_per_s[0, 0] * DAY_S
 
-    assert get_return_hazard(0.2) == pytest.approx(0.85, rel=0.3)
-    assert get_return_hazard(0.0) < 0.05 * 0.85
+    assert get_return_hazard(0.2) == pytest.approx(parameters.STORE.return_hazard_per_day, rel=0.3)
+    assert get_return_hazard(0.0) < 0.05 * parameters.STORE.return_hazard_per_day
 
 
 def test_paused_offer_keeps_its_evidence_and_takes_its_late_redemptions():
@@ -462,7 +470,6 @@ def test_stores_keep_their_best_offer_when_delays_grow_within_the_same_window():
     assert min(shares) > 0.95, shares
 
 
-@LATE_FALL
 def test_stores_drop_a_fallen_offer_once_its_reports_have_arrived():
     shares = []
     for seed in range(3):
@@ -474,7 +481,7 @@ def test_stores_drop_a_fallen_offer_once_its_reports_have_arrived():
     assert np.mean(shares) < 0.3, shares
 
 
-@pytest.mark.parametrize("fallen_rate", [0.0, pytest.param(0.02, marks=LATE_FALL)])
+@pytest.mark.parametrize("fallen_rate", [0.0, 0.02])
 def test_stores_drop_a_fallen_offer_long_before_a_long_window_closes(fallen_rate):
     shares = []
     for seed in range(2):
@@ -485,7 +492,6 @@ def test_stores_drop_a_fallen_offer_long_before_a_long_window_closes(fallen_rate
     assert np.mean(shares) < 0.3, shares
 
 
-@LATE_FALL
 def test_store_drops_a_fallen_offer_whose_delayed_reports_come_in_nightly_batches():
     store, shares = LoneStore([0.09, 0.06, 0.04, 0.03], 1.5 * DAY_S, outcome_window_s=7 * DAY_S), []
     store.delay_log_sd = 0.3

@@ -7,8 +7,8 @@ import numpy as np
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
 from fedbandit.learning.store import cohorts, parameters
 from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.active_offers import compute_relative_values
 from fedbandit.learning.store.index import compute_index
-from fedbandit.learning.store.learner import compute_relative_values
 from fedbandit.learning.store.matching.ranking import BATCH_GROWTH
 from fedbandit.learning.store.posterior import refresh_posterior
 from fedbandit.learning.store.priors import Offers, StorePriors

@@ -108,7 +108,7 @@ class Decider:
         self._replay_events()
         if not is_original:
             self._open.totals.mark_as_copy()
-        self._advance_learner(timeline.get_campaign_s())
+        self._update_offers(timeline.get_campaign_s())
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
             planner.cancel_plan()
 
@@ -211,16 +211,21 @@ class Decider:
             return self._import_decision(decision, self._timeline.get_elapsed_s(), age_s)
 
     def get_ranking(self) -> list[RankedOffer]:
+        self._refresh_learner()
+        return self._rank_offers()
+
+    def _rank_offers(self) -> list[RankedOffer]:
         with self._lock:
             campaign_s = self._timeline.get_campaign_s()
-            self._advance_learner(campaign_s)
+            self._update_offers(campaign_s)
             ranking = self._public_ranking if self._is_holdout else self._learner.ranking.sort_offers()
             offers = [self._offers[offer_id] for offer_id in ranking]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
     def get_terminal_ranking(self) -> TerminalRanking:
+        self._refresh_learner()
         with self._lock:
-            offers, time_s = self.get_ranking(), self._timeline.get_campaign_s()
+            offers, time_s = self._rank_offers(), self._timeline.get_campaign_s()
             scores = self._learner.ranking.score_levels([] if self._is_holdout else [each.offer_id for each in offers])
             return TerminalRanking(offers, scores, self.get_substitute_offers(), self._payloads, time_s)
 
@@ -273,6 +278,7 @@ class Decider:
             self.view, self._timeline.missing_s = view, 0.0
             self._set_time_zone()
             self._apply_offers()
+        self._refresh_learner()
 
     def recall_offers(self, latest: LatestCatalogue) -> None:
         """Until the next call, serve only what `latest` allows too. No view is newer than `latest`."""
@@ -339,15 +345,15 @@ class Decider:
 
     def advance_time(self, now_s: float) -> None:
         """Do what `save_state` does apart from the snapshot."""
+        self._refresh_learner()
         with self._lock:
-            self._advance_learner(self._timeline.get_campaign_s())
             self.traffic.update_rate(now_s)
 
     def save_state(self, now_s: float, unsaved: Records) -> None:
         """Add a consistent snapshot of what has changed to `unsaved`."""
+        self.advance_time(now_s)
         with self._lock:
             scale = self._timeline.clock.scale
-            self.advance_time(now_s)
             self._open.window_history.record_window(max(self._all_windows_s.values(), default=0.0), now_s, unsaved)
             if now_s >= self._next_learner_save_s:
                 self._open.evict_blocks(now_s, unsaved, self._timeline.excess_s)
@@ -378,7 +384,7 @@ class Decider:
             self._last_checkouts.check_request(checkout.checkout_id)
         campaign_s = now_s + self._timeline.campaign_offset_s
         if not self._active_since_s <= campaign_s < self._active_until_s:
-            self._advance_learner(campaign_s)
+            self._update_offers(campaign_s)
         eligible_offer_ids, customer_key, is_private = (
             checkout.eligible_offer_ids,
             checkout.customer_key,
@@ -532,14 +538,29 @@ class Decider:
     def _apply_offers(self) -> None:
         campaign_s = self._timeline.get_campaign_s()
         self._set_offers(campaign_s)
-        self._advance_learner(campaign_s)
+        self._update_offers(campaign_s)
 
-    def _advance_learner(self, campaign_s: float) -> None:
+    def _refresh_learner(self) -> None:
+        """Run a refresh if one is due. Decisions go on meanwhile, with the previous ranking."""
+        with self._lock:
+            campaign_s = self._timeline.get_campaign_s()
+            self._update_offers(campaign_s)
+            job = self._learner.start_refresh(campaign_s)
+        if job is not None:
+            try:
+                job.run()
+            finally:
+                with self._lock:
+                    self._learner.finish_refresh(job)
+
+    def _update_offers(self, campaign_s: float) -> None:
+        """No previous ranking covers a change of the active offers, so its refresh holds the lock."""
         if not self._active_since_s <= campaign_s < self._active_until_s:
             self._set_offers(campaign_s)
         self._open.windows_s, self._open.campaign_offset_s = self._all_windows_s, self._timeline.campaign_offset_s
         self._set_learner_clock()
-        self._learner.advance(campaign_s)
+        if not self._learner.has_ranking:
+            self._learner.advance(campaign_s)
 
     def _set_learner_clock(self) -> None:
         timeline = self._timeline

@@ -20,9 +20,10 @@ from fedbandit.learning.view import delay
 
 _BIN_WIDTH_S = np.diff(DELAY_END_S, prepend=0.0).astype(np.float32)
 _BIN_MIDDLE_S = (DELAY_END_S - _BIN_WIDTH_S / 2).astype(np.float32)
+_BIN_LOG_SD = np.log(2) / delay.BINS_PER_OCTAVE / 8**0.5  # Of a delay and an age that are known to a bin.
 _MIN_SHARE = 1e-6
+_NEGLIGIBLE_SHARE = 2e-3  # Of reports that are outstanding. Times a busy cohort, it would be many open decisions.
 _MAX_DECAY = 20.0
-_MAX_CHANCE_SQUARE = 4.0  # Of a residual in standard deviations.
 
 
 class DelayPrior(NamedTuple):
@@ -42,11 +43,13 @@ class Delays(NamedTuple):
     """
     Attributes:
         shares: By cohort, the mean share of the redemptions that has been reported.
+        slopes: How much that share grows while the age grows by a factor of e.
         new_share: The same for a new decision.
         report_count: The reports on which an offer's own correction rests.
     """
 
     shares: Table
+    slopes: Table
     new_share: Table
     mean_s: Table
     report_count: Table
@@ -74,7 +77,9 @@ def fit_delays(
     at_risk = weights.swapaxes(1, 2) @ expected.swapaxes(0, 1)
 
     size = (prior.density @ classes) * ((prior.size @ classes) / classes.sum(axis=0) ** 2)[:, None]
-    correction = (reports @ classes + size) / ((at_risk * prior.density) @ classes + size)
+    counts, predicted = reports @ classes, (at_risk * prior.density) @ classes
+    predicted *= (counts.sum(axis=1, keepdims=True) + 1.0) / (predicted.sum(axis=1, keepdims=True) + 1.0)
+    correction = (counts + size) / (predicted + size)
     density = prior.density * (correction @ classes.T)
     total, report_count = density.sum(axis=1), reports.sum(axis=1)
     at_risk *= ((report_count + 1.0) / (np.einsum("sbk,sbk->sk", at_risk, density) + 1.0) * total)[:, None]
@@ -84,11 +89,13 @@ def fit_delays(
     inverse_total = 1.0 / density.sum(axis=1)
 
     shares = (reached @ density).swapaxes(0, 1) * inverse_total
+    shares = np.minimum(shares * (1.0 + _NEGLIGIBLE_SHARE), 1.0)
     younger, older = shares[:COHORT_COUNT], shares[COHORT_COUNT:-1]
     offset_s = evidence[layout.get_cohort_rows(layout.OFFSET_S)]
     position = clip_values(0.5 - offset_s / (ages.half_span_s[..., None] + delay.MIN_DELAY_S), -0.5, 1.5)
     cohort_shares = clip_values(younger + (older - younger) * position, _MIN_SHARE, 1.0)
-    return Delays(cohort_shares, shares[-1], (_BIN_MIDDLE_S @ density) * inverse_total, report_count)
+    slopes = (older - younger) * (ages.mean_s / (ages.half_span_s + delay.MIN_DELAY_S))[..., None]
+    return Delays(cohort_shares, slopes, shares[-1], (_BIN_MIDDLE_S @ density) * inverse_total, report_count)
 
 
 def record_arrivals(schedule: FloatArray, elapsed_s: FloatArray, retention: Table) -> Table:
@@ -102,21 +109,17 @@ def record_arrivals(schedule: FloatArray, elapsed_s: FloatArray, retention: Tabl
     return layout.to_column(batch_size)
 
 
-def compute_weights(
-    redeemed: Table, predicted: Table, batch_size: Table, delays: Delays, parameters: StoreParameters
-) -> Table:
+def compute_weights(predicted: Table, batch_size: Table, delays: Delays, parameters: StoreParameters) -> Table:
     """Return each cohort's Poisson variance over its whole variance. It is 1 once all of its reports have arrived.
 
     `predicted` includes the reported share, whose variance counts. So does the `batch_size` in which reports arrive.
     """
     size = delays.report_count * delays.shares + parameters.reported_share_size
     variance = delay.compute_relative_variance(delays.shares, size)  # type: ignore[arg-type]
+    variance += (_BIN_LOG_SD * delays.slopes / delays.shares) ** 2
     # Regular batches matter as far as one of them holds all of the reports that are outstanding.
     outstanding = (predicted * (1.0 / delays.shares - 1.0)).sum(axis=(0, 2))[:, None]
     batch_size = batch_size * np.minimum(parameters.batch_scale * batch_size / (outstanding + 1.0), 1.0)
     batch_variance = batch_size * (1.0 - delays.shares) * predicted / (sum_offers(predicted) + TINY)
-    # An excess of reports may be a batch that has arrived whole, and then says nothing beyond the cohort's decisions.
-    excess = np.maximum(np.maximum(redeemed - predicted, 0.0) ** 2 / (predicted + TINY) - _MAX_CHANCE_SQUARE, 0.0)
-    excess = np.minimum(excess, redeemed * (1.0 / delays.shares - 1.0))
-    weights: Table = 1.0 / (1.0 + predicted * variance + batch_variance + excess)
+    weights: Table = 1.0 / (1.0 + predicted * variance + batch_variance)
     return weights

@@ -21,6 +21,7 @@ REFRESH_GROWTH = 0.25  # The new checkouts that make a refresh due, as a share o
 MIN_REFRESH_CHECKOUT_COUNT = 48.0
 HOURLY_REFRESH_CHECKOUT_COUNT = 300.0  # These make it due on the hour, as do none at all and cycles in the view.
 MAX_REFRESH_HOUR_COUNT = 4
+MIN_COHORT_SPAN_S = 600.0  # Shorter pairs merge first, so a launch with frequent views filters few cohorts.
 CHECKOUT_RATE_MEMORY_S = 7 * DAY_S
 _MAX_EXPOSURE = 1e12  # No sequence of views can make it overflow.
 
@@ -88,6 +89,13 @@ def limit_clock_offset(schedule: FloatArray, offset_s: float) -> None:
     schedule[layout.START_S :] = times_s.reshape(-1, schedule.shape[1])
 
 
+def count_unused_cohorts(schedule: FloatArray) -> int:
+    """Return the number of first cohorts that have no span and no checkouts in any of the stores."""
+    start_s, counts = schedule[get_cohort_rows(layout.START_S)], schedule[get_cohort_rows(layout.COHORT_CHECKOUT_COUNT)]
+    is_used = (start_s[1:] > start_s[0]) | (counts[:-1] > 0)
+    return int(np.append(is_used.any(axis=1), True).argmax())
+
+
 def compute_ages(schedule: FloatArray, now_s: FloatArray) -> Ages:
     start_s, time_s, end_s = (schedule[get_cohort_rows(row)] for row in (layout.START_S, layout.TIME_S, layout.END_S))
     new_s = 0.5 * np.minimum(count_checkouts_until_refresh(schedule) / get_checkouts_per_s(schedule), HOUR_S)
@@ -106,6 +114,7 @@ def merge_times(
     counts, _, start_s, _, end_s = columns
     age_s = np.maximum(now_s - end_s[1:], 0.0) + min_age_s + 1.0
     costs = (np.abs(end_s[1:] - start_s[:-1]) + 1.0) / age_s * penalties * (counts[1:] * counts[:-1] > 0)
+    costs[(end_s[1:] - start_s[:-1] < MIN_COHORT_SPAN_S) & (start_s[1:] > start_s[0])] = -1.0
     cohorts, stores, new_start_s = costs.argmin(axis=0), np.arange(len(now_s)), np.maximum(now_s, end_s[LAST])
     old_count, old_decision_start_s, old_start_s, old_s, old_end_s = columns[:, cohorts, stores]
     new_count, _, _, new_s, new_end_s = columns[:, cohorts + 1, stores]

@@ -35,7 +35,7 @@ def compute_index(
     size = trials + pending_count + new_count
     log_term = 32.0 * ((1.0 + parameters.horizon_scale * horizon / size) ** 0.03125 - 1.0)  # About log(1 + x).
     bonus = parameters.bonus_scale * (log_term * abs(rate - rate * rate) / size) ** 0.5
-    body = rate + bonus * (1.0 + parameters.skew * bonus / rate)
+    body = rate + bonus * (1.0 + bonus / rate)
     # New decisions count against a rise at once, so that a test waits for its outcomes.
     rise_exponent = new_redeemed * rise_log_ratio - new_count * (rise_rate - old_rate)
     fall_exponent = new_redeemed * FALL_LOG_RATIO + new_exposure * (1.0 - FALL_RATIO) * old_rate

@@ -1,56 +1,36 @@
 """One store's personalized learner.
 
-A decision or a redemption touches one offer's counters. Everything that involves all offers happens in `advance`.
+A decision or a redemption touches one offer's counters. Everything that involves all offers happens in a refresh.
 A decision without a redemption is censored evidence, so the learner needs no report of "not redeemed".
 
 Invariant: when a refresh runs, and which operations it executes, depend on no outcome, eligibility or match level.
 """
 
 import bisect
-import math
 from collections.abc import Collection, Mapping
-from dataclasses import replace
-from typing import NamedTuple, Self
+from functools import partial
+from typing import Self
 
 import numpy as np
 
-from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.store import cohorts, parameters, posterior
+from fedbandit.learning.store import cohorts
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.matching import parameters as match_parameters
+from fedbandit.learning.store.active_offers import ActiveOffers, Selection
 from fedbandit.learning.store.matching import state as match_layout
 from fedbandit.learning.store.matching.ranking import MatchedRanking
-from fedbandit.learning.store.matching.refresh import create_initial_lifts, refresh_lifts
 from fedbandit.learning.store.matching.state import MatchState
 from fedbandit.learning.store.matching.store_lifts import StoreLifts
-from fedbandit.learning.store.priors import Offers, StorePriors
+from fedbandit.learning.store.priors import StorePriors
+from fedbandit.learning.store.refresh_job import RefreshJob
 from fedbandit.learning.store.saved_state import SavedState, decode_state, encode_state
 from fedbandit.learning.view.model import SegmentModel
-from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, NO_MATCH_LEVEL
 
-MIN_RELATIVE_VALUE = 1e-4
-"""The posterior sees at least this share of the highest value, which keeps its logarithms and quotients finite."""
 RETIRED_OFFER_COUNT = 1000
 """At least this many of the offers that last left the catalogue keep their evidence."""
 _NEW_ROWS = [layout.EXPOSURE + layout.LAST, layout.REDEEMED + layout.LAST]
-_SLOTS = np.zeros(1, np.int64)
-
-
-class _ActiveOffers(NamedTuple):
-    """Their columns, their values, and the arguments of `refresh_posterior` that describe them."""
-
-    columns: IntArray
-    values: FloatArray
-    priors: StorePriors
-    offers: Offers
-
-
-def compute_relative_values(values: FloatArray) -> FloatArray:
-    return np.asarray(np.maximum(values / values.max(), MIN_RELATIVE_VALUE))
 
 
 class StoreLearner:
@@ -58,6 +38,7 @@ class StoreLearner:
 
     `now_s` is campaign time. An offer ID that is not in `offer_ids` is ignored by every method.
 
+    >>> from fedbandit.protocol.catalogue import Offer
     >>> learner = StoreLearner(now_s=0.0)
     >>> learner.set_offers(Catalogue((Offer("coffee", 0), Offer("tea", 1))), model=None, now_s=0.0)
     >>> for second in range(500):
@@ -71,19 +52,23 @@ class StoreLearner:
 
     Attributes:
         ranking: Selects offers.
+        has_ranking: False from a change of the offers until the next refresh. `ranking` selects none meanwhile.
         prior_values: By active offer, the expected value under the view alone, which is public.
     """
 
     def __init__(self, now_s: float) -> None:
         self._schedule, self._evidence = layout.create_schedule(1, now_s), layout.create_evidence(1, 0)
         self._clock_offset_s: float | None = None
-        self._new_checkout_count = self._checked_count = 0
+        self._new_checkout_count = self._checked_count = self._job_checkout_count = 0
         self._checked_hour = self._next_check_count = 0.0
         self._checked_s = now_s
-        self._active: _ActiveOffers | None = None
-        self._has_new_offers = False
+        self._selection: Selection | None = None
+        self._active: ActiveOffers | None = None
+        self._priors: StorePriors | None = None
+        self._job: RefreshJob | None = None
+        self._has_new_prior = False
         self._rates = np.zeros(0)
-        self._lifts = StoreLifts(MatchState.create(1, MATCH_LEVEL_COUNT))
+        self._lifts = StoreLifts(self._create_lifts(0))
         self._level_lifts: tuple[float, ...] = ()
         self.prior_values: dict[str, float] = {}
         self._reset_ranking([])
@@ -106,6 +91,7 @@ class StoreLearner:
         """
         if offset_s == self._clock_offset_s:
             return
+        self._job = None
         self._date_checkouts()
         if self._clock_offset_s is None:
             self._schedule[layout.DECISION_START_S : layout.START_S] -= offset_s
@@ -117,29 +103,36 @@ class StoreLearner:
         self._update_cohort_starts()
 
     def set_offers(self, catalogue: Catalogue, model: SegmentModel | None, now_s: float) -> None:
-        """Replace the offers and their prior, and call `advance` before selecting one.
+        """Replace the offers and their prior, which makes a refresh due.
 
         Call it again when an offer starts or ends. An absent offer is treated as paused, and keeps its evidence.
         """
+        selection = Selection.create(catalogue, self._schedule[layout.START_S, 0], now_s)
+        if selection != self._selection:
+            self._select_offers(selection, now_s)
+        self._job, self._has_new_prior, self._priors, self.prior_values = None, True, None, {}
+        if (active := self._active) is not None:
+            self._priors = priors = active.pack_priors(model)
+            values = priors.rate[0] * (1 - priors.zero_probability[0]) * active.facts.values
+            self.prior_values = dict(zip(active.offer_ids, values.tolist(), strict=True))
+
+    def _select_offers(self, selection: Selection, now_s: float) -> None:
+        catalogue = selection.catalogue
         self._copy_counts()
         offer_ids, old_columns = self._list_offer_ids(catalogue), self.ranking.columns
         kept = {new: old_columns[offer_id] for new, offer_id in enumerate(offer_ids) if offer_id in old_columns}
         evidence = layout.create_evidence(1, len(offer_ids))
         evidence[..., list(kept)] = self._evidence[..., list(kept.values())]
         old_active_ids, self._level_lifts = self.prior_values, catalogue.level_lifts
-        self._evidence, self._active, self.prior_values, self._rates = evidence, None, {}, np.zeros(0)
-        if columns := [column for column, offer in enumerate(catalogue.offers) if offer.is_active(now_s)]:
-            self._active = active = self._describe_offers(columns, catalogue, model, now_s)
-            values = active.priors.rate[0] * (1 - active.priors.zero_probability[0]) * active.offers.values
-            self.prior_values = dict(zip(map(offer_ids.__getitem__, columns), values.tolist(), strict=True))
+        self._evidence, self._selection, self._rates = evidence, selection, np.zeros(0)
+        self._active = ActiveOffers.create(selection) if selection.columns else None
         live_ids = {offer.offer_id for offer in catalogue.offers if offer.end_s is None or offer.end_s > now_s}
         self._lifts.set_offers(
             np.array([old_columns.get(offer_id, -1) for offer_id in offer_ids], np.int64),
             [old_columns[offer_id] for offer_id in old_active_ids if offer_id not in live_ids],
-            has_new_offers=not self.prior_values.keys() <= old_active_ids.keys(),
+            has_new_offers=any(offer_ids[column] not in old_active_ids for column in selection.columns),
         )
         self._reset_ranking(offer_ids)
-        self._has_new_offers = True
 
     def sample_levels(self, match_levels: Mapping[str, int], eligible_offer_ids: Collection[str] | None) -> None:
         """Call it once for each checkout with levels. The view's rate is a mean over the eligible customers."""
@@ -153,20 +146,24 @@ class StoreLearner:
     def add_checkout(self, offer_id: str | None, level: int = NO_MATCH_LEVEL) -> None:
         """Register a checkout, and its private or shared decision if it has one."""
         self._new_checkout_count += 1
-        if offer_id is None:
-            return
+        if self._job is not None:
+            self._job.count_checkout()
+        if offer_id is not None:
+            self.add_decision(offer_id, level)
+
+    def add_decision(self, offer_id: str, level: int = NO_MATCH_LEVEL) -> None:
+        """Register a decision of a terminal or of an earlier process, which is no checkout and makes no refresh due."""
+        if self._job is not None:
+            self._job.calls.append(partial(self.add_decision, offer_id, level))
         if level == NO_MATCH_LEVEL:
             self.ranking.add_decision(offer_id)
         elif (column := self.ranking.columns.get(offer_id)) is not None:
             self.ranking.add_exposure(column, self._lifts.add_decision(level, column))
 
-    def add_decision(self, offer_id: str, level: int = NO_MATCH_LEVEL) -> None:
-        """Register a decision of a terminal or of an earlier process, which is no checkout and makes no refresh due."""
-        self.add_checkout(offer_id, level)
-        self._new_checkout_count -= 1
-
     def remove_decision(self, offer_id: str, decision_s: float, level: int = NO_MATCH_LEVEL) -> None:
         """Forget a decision that was never served. Its checkout still counts."""
+        if self._job is not None:
+            self._job.calls.append(partial(self.remove_decision, offer_id, decision_s, level))
         if (column := self.ranking.columns.get(offer_id)) is None:
             return
         lift = 1.0 if level == NO_MATCH_LEVEL else self._lifts.remove_decision(level, column)
@@ -180,6 +177,8 @@ class StoreLearner:
         self, offer_id: str, decision_s: float, delay_bin: int | None, level: int = NO_MATCH_LEVEL
     ) -> None:
         """`delay_bin` is the bin of `view.delay` that holds the time from the decision to this report, if known."""
+        if self._job is not None:
+            self._job.calls.append(partial(self.add_redemption, offer_id, decision_s, delay_bin, level))
         if (column := self.ranking.columns.get(offer_id)) is None:
             return
         if level != NO_MATCH_LEVEL:
@@ -193,17 +192,61 @@ class StoreLearner:
             self._evidence[layout.REDEEMED + cohort, 0, column] += 1.0
 
     def advance(self, now_s: float) -> None:
-        """Refresh the posterior if that is due. Call it about once a second."""
+        """Refresh the posterior if that is due. Call it, or `start_refresh`, about once a second."""
+        if (job := self.start_refresh(now_s)) is not None:
+            try:
+                job.run()
+            finally:
+                self.finish_refresh(job)
+
+    def start_refresh(self, now_s: float) -> RefreshJob | None:
+        """Return a job if a refresh is due and none is running. Pass it to `finish_refresh` after its `run`.
+
+        Only `run` may be concurrent with other calls.
+        """
         count, hour = self._new_checkout_count, now_s // HOUR_S
         self._date_checkouts()
         self._checked_s = now_s
-        if hour == self._checked_hour and count < self._next_check_count and not self._has_new_offers:
+        if self._job or (hour == self._checked_hour and count < self._next_check_count and not self._has_new_prior):
+            return None
+        self._schedule[layout.NEW_CHECKOUT_COUNT] = count
+        has_cycles = self._priors is not None and self._priors.has_cycles
+        if not (self._has_new_prior or cohorts.is_refresh_due(self._schedule, now_s, has_cycles)[0]):
+            self._schedule_check(now_s)
+            return None
+        self._copy_counts()
+        lifts = None
+        if self._lifts.is_used or self._level_lifts:
+            lifts = MatchState._make(each.copy() for each in self._lifts.get_state())
+            lifts.totals[match_layout.CHECKOUT_COUNT] += count
+        state = self._evidence.copy(), self._schedule.copy(), lifts
+        self._job_checkout_count = count
+        self._job = RefreshJob(now_s, self.offer_ids, *state, self._level_lifts, self._active, self._priors)
+        return self._job
+
+    def finish_refresh(self, job: RefreshJob) -> None:
+        """Adopt the result of `job`, unless it has failed, or the offers or the clock have changed meanwhile."""
+        if job is not self._job:
             return
-        self._schedule[layout.NEW_CHECKOUT_COUNT], self._checked_hour = count, hour
-        has_cycles = self._active is not None and self._active.priors.has_cycles
-        if self._has_new_offers or cohorts.is_refresh_due(self._schedule, now_s, has_cycles)[0]:
-            self._refresh_posterior(now_s)
-        count = self._checked_count = self._new_checkout_count
+        self._job = None
+        if job.ranking is None:
+            return
+        self._evidence, self._schedule, self._rates, self.ranking = job.evidence, job.schedule, job.rates, job.ranking
+        self._schedule[layout.DECISION_START_S + layout.LAST] -= self._clock_offset_s or 0.0
+        self._update_cohort_starts()
+        self._new_checkout_count -= self._job_checkout_count
+        self._checked_count, self._has_new_prior, self.has_ranking = 0, False, True
+        self._schedule_check(job.now_s)
+        if job.lifts is not None or self._lifts.is_used:
+            self._lifts.new_matched_count = min(self._lifts.new_matched_count, 1)  # `is_used` stays true.
+            self._lifts.set_state(job.lifts or self._create_lifts(len(job.offer_ids)))
+        for call in job.calls:
+            call()
+
+    def _schedule_check(self, now_s: float) -> None:
+        """No refresh is due before the next hour or `_next_check_count` new checkouts."""
+        count = self._schedule[layout.NEW_CHECKOUT_COUNT, 0]
+        self._checked_hour = now_s // HOUR_S
         self._next_check_count = count + cohorts.count_checkouts_until_refresh(self._schedule)[0]
         if count < cohorts.HOURLY_REFRESH_CHECKOUT_COUNT:
             self._next_check_count = min(self._next_check_count, cohorts.HOURLY_REFRESH_CHECKOUT_COUNT)
@@ -218,39 +261,6 @@ class StoreLearner:
         schedule[layout.LAST_CHECKOUT_S] = self._checked_s
         self._checked_count = self._new_checkout_count
 
-    def _refresh_posterior(self, now_s: float) -> None:
-        self._copy_counts()
-        evidence, times_s, active = self._evidence, np.array([now_s]), self._active
-        index_table, values = np.zeros((layout.INDEX_ROW_COUNT, evidence.shape[2])), np.zeros(evidence.shape[2])
-        factors = np.ones((MATCH_LEVEL_COUNT, evidence.shape[2]))
-        if active is None:
-            cohorts.end_cohort(self._schedule, times_s)
-            cohorts.merge_evidence(evidence, cohorts.merge_times(self._schedule, times_s, np.ones(1), np.ones(1))[0])
-        else:
-            active_evidence = evidence.take(active.columns, axis=2)
-            refresh = posterior.refresh_posterior(
-                active_evidence, self._schedule, active.priors, _SLOTS, active.offers, times_s, parameters.STORE
-            )
-            if self._lifts.is_used or self._level_lifts:
-                factors[:, active.columns] = self._refresh_lifts(active, active_evidence, refresh)
-            cohorts.merge_evidence(evidence, refresh.merge)
-            evidence[layout.REPORT_COUNT :] *= refresh.report_retention
-            evidence[..., active.columns], self._rates = active_evidence, refresh.rates[0].astype(float)
-            index_table[:, active.columns], values[active.columns] = refresh.index_table[:, 0], active.values
-        self._new_checkout_count, self._has_new_offers = 0, False
-        self._schedule[layout.DECISION_START_S + layout.LAST] -= self._clock_offset_s or 0.0
-        self._update_cohort_starts()
-        self.ranking: MatchedRanking = MatchedRanking(self.offer_ids, index_table, values, factors)
-
-    def _refresh_lifts(self, active: _ActiveOffers, evidence: layout.Table, refresh: posterior.Refresh) -> FloatArray:
-        state, match = self._lifts.get_state(), match_parameters.MATCHING
-        state.totals[match_layout.CHECKOUT_COUNT] += self._new_checkout_count
-        active_state = state._replace(cells=state.cells.take(active.columns, axis=-1))
-        initial_lifts = create_initial_lifts(self._level_lifts, MATCH_LEVEL_COUNT, match)
-        factors = refresh_lifts(active_state, evidence, refresh, active.priors, _SLOTS, initial_lifts, match)
-        state.cells[..., active.columns] = active_state.cells
-        return np.asarray(factors[0])
-
     def dump(self) -> bytes:
         """Return the evidence, in a size that depends on no outcome and no level. The prior is not included."""
         self._copy_counts()
@@ -264,7 +274,7 @@ class StoreLearner:
         """Restore a `dump`. The learner selects offers after `set_offers` and `advance`."""
         learner = cls(0.0)
         offer_ids, learner._evidence, learner._schedule, learner._clock_offset_s, lifts = decode_state(data)
-        learner._lifts.set_state(lifts or learner._lifts.get_state().select_columns(np.full(len(offer_ids), -1)))
+        learner._lifts.set_state(lifts or cls._create_lifts(len(offer_ids)))
         learner._new_checkout_count = learner._checked_count = int(learner._schedule[layout.NEW_CHECKOUT_COUNT, 0])
         learner._checked_s = learner._schedule[layout.LAST_CHECKOUT_S, 0]
         learner._update_cohort_starts()
@@ -277,24 +287,9 @@ class StoreLearner:
         retired_ids = [offer_id for offer_id in old_ids if offer_id not in current_ids]
         return [*current_ids, *retired_ids[: max(RETIRED_OFFER_COUNT, len(old_ids) - len(current_ids))]]
 
-    def _describe_offers(
-        self, columns: list[int], catalogue: Catalogue, model: SegmentModel | None, now_s: float
-    ) -> _ActiveOffers:
-        offers = [catalogue.offers[column] for column in columns]
-        values = np.array([offer.value for offer in offers], float)
-        relative_values = compute_relative_values(values)
-        prior_rates = np.array([offer.prior_rate or np.nan for offer in offers], float)
-        known_since_s = max(self._schedule[layout.START_S, 0], *(offer.start_s for offer in offers))
-        prior = create_default_prior(relative_values, prior_rates, min(known_since_s, now_s))
-        error_probability = constants.PRIOR_RATE_ERROR_PROBABILITY * np.isfinite(prior_rates)
-        prior = replace(prior, outlier_probability=prior.outlier_probability + error_probability)
-        if model is not None:
-            prior = model.get_prior(np.array([offer.number for offer in offers], np.int64), prior)
-        campaign_end_s = catalogue.campaign_end_s or math.inf
-        horizon_end_s = campaign_end_s if campaign_end_s > now_s else math.inf
-        end_s = np.array([min(offer.end_s or math.inf, horizon_end_s) for offer in offers])
-        facts = Offers.create(relative_values, end_s, np.array([offer.outcome_window_s for offer in offers], float))
-        return _ActiveOffers(np.array(columns), values, StorePriors.pack(prior, facts), facts)
+    @staticmethod
+    def _create_lifts(offer_count: int) -> MatchState:
+        return MatchState.create(1, MATCH_LEVEL_COUNT).select_columns(np.full(offer_count, -1))
 
     def _reset_ranking(self, offer_ids: list[str]) -> None:
         """Count decisions and redemptions, but select no offer."""
@@ -302,6 +297,7 @@ class StoreLearner:
         index_table[[layout.NEW_COUNT, layout.NEW_REDEEMED]] = self._evidence[_NEW_ROWS, 0]
         factors = np.ones((MATCH_LEVEL_COUNT, len(offer_ids)))
         self.ranking = MatchedRanking(offer_ids, index_table, np.zeros(len(offer_ids)), factors)
+        self.has_ranking = False
 
     def _update_cohort_starts(self) -> None:
         self._cohort_starts_s: list[float] = self._schedule[layout.DECISION_START_S + 1 : layout.START_S, 0].tolist()

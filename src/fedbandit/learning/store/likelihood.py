@@ -1,5 +1,7 @@
 """Poisson counts whose means have Gamma priors."""
 
+import functools
+
 import numpy as np
 
 from fedbandit.learning.store.state import Table
@@ -37,9 +39,19 @@ def compute_softmax(log_weights: Table) -> Table:
     return probabilities
 
 
-def sum_offers(values: Table) -> Table:
-    sums: Table = np.add.reduce(values, axis=-1, keepdims=True)
+def dot_offers(weights: Table, values: Table) -> Table:
+    sums: Table = np.vecdot(weights, values)[..., None]
     return sums
+
+
+def sum_offers(values: Table) -> Table:
+    """`np.sum` takes four times as long on short rows."""
+    return dot_offers(values, _get_ones(values.shape[-1]))
+
+
+@functools.lru_cache(4)
+def _get_ones(count: int) -> Table:
+    return np.ones(count, np.float32)
 
 
 def pool_cohorts(redeemed: Table, expected: Table) -> Table:

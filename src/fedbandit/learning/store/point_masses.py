@@ -10,13 +10,13 @@ import numpy as np
 from fedbandit.learning.arrays import BoolArray
 from fedbandit.learning.constants import OUTLIER_PROBABILITY
 from fedbandit.learning.store.history import History
-from fedbandit.learning.store.likelihood import compute_odds, sum_offers
+from fedbandit.learning.store.likelihood import TINY, compute_odds, dot_offers
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import LAST, Table, sum_suffixes
 from fedbandit.learning.store.trust import UsualRates, ViewPrior
 from fedbandit.learning.view.prior import compute_tail_probability
 
-_MAX_DOUBTED_RATIO = 0.75  # A smaller fall between two cohorts is drift.
+_FOLLOWER_EXPONENT = 6
 _MIN_ODDS = 1e-20
 MIN_PLAUSIBLE_RATE = 1e-3
 """Unless the prior says otherwise, a lower rate is likely to be 0."""
@@ -52,7 +52,7 @@ def compute_outlier_odds(
     log_ratios = np.log(np.maximum(rise_ratio / np.array([usual.view_rate, usual.alone_rate]), 1.0))
     variances = np.array([view.variance, np.full_like(view.variance, parameters.alone_variance / 3)])
     view_tail, alone_tail = compute_tail_probability(log_ratios, variances)
-    alone_probability = usual.alone_probability + parameters.min_alone_probability
+    alone_probability = usual.alone_probability + parameters.missed_best_probability / rise_ratio.shape[1]
     odds: Table = view.outlier_probability + tail_share * view_tail + has_view * alone_probability * alone_tail
     return odds
 
@@ -70,37 +70,40 @@ def compute_rise_odds(posterior: Posterior, prior_odds: Table) -> Table:
     return odds
 
 
-def compute_best_probability(posterior: Posterior) -> Table:
-    """Return the probability that an offer's usual rate is the store's best, by a logistic distribution."""
-    usual = posterior.usual
-    odds = compute_odds(np.log(usual.rate / posterior.best_ratio) * np.sqrt(3.0 * usual.size))
+def compute_best_probability(rate: Table, size: Table, best_ratio: Table) -> Table:
+    """Return the probability that a rate with this mean and shape exceeds `best_ratio`, by a logistic distribution."""
+    odds = compute_odds(np.log(rate / best_ratio) * np.sqrt(3.0 * size))
     probability: Table = odds / (1.0 + odds)
     return probability
 
 
-def compute_runner_up_odds(posterior: Posterior, pending: Table, parameters: StoreParameters) -> Table:
-    """Return the odds that a fall of the level is the leader's alone, which makes the runner-up the best.
+def compute_recovery_odds(posterior: Posterior, view: ViewPrior) -> Table:
+    """Return, by cohort, the odds that an uncertain episode ends after it, and that the offer is then the best.
 
-    The other offers' evidence since the fall decides that. Their `pending` decisions count as if they confirmed it, so
-    that a test waits for its outcomes.
+    The filter has given most of such an episode's evidence to the usual rate, so only the prior can show that.
     """
-    levels, ratio, size = posterior.history.levels, posterior.ratio, posterior.usual.size
-    is_follower = (standing := ratio / posterior.best_ratio) < standing.max(axis=1, keepdims=True)
-    standing *= is_follower
-    second_standing, fall = standing.max(axis=1, keepdims=True), np.minimum(levels[LAST] / levels[:-1], 1.0)
-    expected = sum_suffixes(posterior.expected)[1:-1] * ratio * levels[:-1]
-    weight = is_follower * size / (size + expected * np.sqrt(fall))
-    observed = sum_offers(weight * sum_suffixes(posterior.redeemed)[1:-1])
-    predicted = sum_offers(weight * expected)
-    awaited = parameters.probe_scale * sum_offers(is_follower * pending * ratio * posterior.unit)
-    scores = -(observed + awaited * fall) * np.log(fall) - (predicted + awaited) * (1.0 - fall)
-    steps = np.maximum(1.0 - levels[1:] / (_MAX_DOUBTED_RATIO * levels[:-1]), 0.0) * (fall < second_standing)
-    steps *= np.maximum.accumulate(levels[:0:-1])[::-1] < _MAX_DOUBTED_RATIO * levels[:-1]  # It has not been undone.
-    # A fall is less likely to be the leader's where reports are already held up, or where the level has jumped before.
-    prior_odds = steps**2 * posterior.history.held_shares[:-1] / (1.0 + posterior.history.jump_counts[:-1]) ** 3
-    odds = parameters.leader_fall_odds * (prior_odds * compute_odds(np.minimum(scores, 0.0))).sum(axis=0)
-    runner_up_odds: Table = odds * (is_follower & (standing >= second_standing))
-    return runner_up_odds
+    history = posterior.history
+    before = history.episode_probabilities
+    after = np.concatenate([before[1:], [history.episode_odds / (1.0 + history.episode_odds)]])
+    best_probability = compute_best_probability(posterior.usual.view_rate, 1.0 / view.variance, posterior.best_ratio)
+    odds: Table = np.maximum(before - after, 0.0) * (1.0 - before) * (before * best_probability) ** 2
+    return odds
+
+
+def compute_rival_odds(posterior: Posterior, pending: Table, parameters: StoreParameters) -> Table:
+    """Return the odds that a fall of the level is the leader's alone, for the followers that are best in that case.
+
+    They fall with the followers' `pending` decisions, so that a test awaits its outcomes. A deep fall needs few.
+    """
+    history, standing = posterior.history, posterior.ratio / posterior.best_ratio
+    is_leader = (standing >= standing.max(axis=1, keepdims=True)).astype(np.float32)
+    standing, fall = standing * (1.0 - is_leader), np.minimum(dot_offers(is_leader, history.rival_ratio), 1.0)
+    awaited = dot_offers(pending * (1.0 - is_leader), posterior.best_ratio * posterior.unit)
+    scores = awaited * (np.log(np.minimum(fall, history.held_shares[LAST]) + TINY) - 1.0) * parameters.probe_scale
+    odds = parameters.rival_scale * dot_offers(is_leader, history.rival_odds) * compute_odds(scores)
+    shares = (standing / (standing.max(axis=1, keepdims=True) + TINY)) ** _FOLLOWER_EXPONENT
+    rival_odds: Table = odds * shares * np.maximum(standing - fall, 0.0) / (standing + TINY)
+    return rival_odds
 
 
 def compute_zero_odds(posterior: Posterior, prior_rate: Table, checkout_count: Table) -> Table:
@@ -109,9 +112,7 @@ def compute_zero_odds(posterior: Posterior, prior_rate: Table, checkout_count: T
     A Gamma posterior's mean falls only as 1 / exposure, so without them a high enough value takes every checkout.
     """
     levels = posterior.history.levels
-    exposure = (posterior.expected * levels).sum(axis=0) / (
-        prior_rate * np.minimum(posterior.history.mean_level, levels[LAST])
-    )
+    exposure = (posterior.expected * levels).sum(axis=0) / (prior_rate * np.minimum(levels[LAST], 1.0))
     scores = np.minimum(prior_rate, MIN_PLAUSIBLE_RATE) * (exposure - UNREDEEMED_SHARE * checkout_count)
     odds: Table = OUTLIER_PROBABILITY * compute_odds(scores) * (posterior.redeemed.sum(axis=0) <= 0.0)
     return odds

@@ -7,27 +7,25 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import censoring, cohorts, point_masses
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.history import Dynamics, History, estimate_excess_drift, filter_cohorts
-from fedbandit.learning.store.likelihood import TINY, clip_values, compute_odds, pool_cohorts, sum_offers
+from fedbandit.learning.store.dynamics import Dynamics, estimate_excess_drift
+from fedbandit.learning.store.history import History, filter_cohorts
+from fedbandit.learning.store.likelihood import TINY, clip_values, compute_odds, dot_offers, pool_cohorts, sum_offers
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.priors import Offers, StorePriors
 from fedbandit.learning.store.state import LAST, Table, get_cohort_rows, to_column
 from fedbandit.learning.store.trust import ViewPrior, fit_usual_rates
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
-MAX_HORIZON_S = 28 * DAY_S
-"""No exploration is planned further ahead."""
 PENDING_LIFETIME_S = HOUR_S
 """The time constant with which a stale view's pending variance returns."""
-MIN_DISPERSION = 0.1
-"""A lower bound on the binomial variance's factor 1 - rate."""
 _MIN_VARIANCE = 1e-5
 _MIN_EXPOSURE_PER_REDEMPTION = 0.1  # A redemption's decision may have been counted in another cohort.
 _MAX_DRIFT_OPEN_SHARE = 0.03
-_PRESENT_LEVEL_EXPONENT = 8
+_MIN_DELAY_MEMORY_S = 12 * HOUR_S
 _OPEN_MEAN_DELAY_COUNT = 4.0  # Reports may also arrive after a window that is too short.
 
 
@@ -90,7 +88,7 @@ class _Refresher:
         self._path[-1] = 1.0
         evidence[layout.EXPOSURE + LAST] *= priors.compute_cycle_factors(slots, self._times_s[LAST])
         self._mean_delay_s = censoring.compute_mean_delay_s(evidence[layout.REPORT_COUNT :])
-        self._memory_s = parameters.delay_memory_s + parameters.delay_memory_factor * self._mean_delay_s
+        self._memory_s = _MIN_DELAY_MEMORY_S + parameters.delay_memory_factor * self._mean_delay_s
         self.report_retention = compute_odds(to_column(-self.elapsed_s / self._memory_s))
         evidence[layout.REPORT_COUNT :] = (evidence[layout.REPORT_COUNT :] + TINY) * self.report_retention
         open_s = np.maximum(offers.window_s.max(), _OPEN_MEAN_DELAY_COUNT * self._mean_delay_s)
@@ -108,17 +106,16 @@ class _Refresher:
         expected *= self._delays.shares
         pooled = pool_cohorts(redeemed, expected)
         batch_size = censoring.record_arrivals(self._schedule, self.elapsed_s, self.report_retention[:, 0])
-        weights = censoring.compute_weights(redeemed, expected * pooled, batch_size, self._delays, parameters)
+        weights = censoring.compute_weights(expected * pooled, batch_size, self._delays, parameters)
         self._counted_shares = self._delays.shares * weights
         rate = (redeemed.sum(axis=0) + self._prior_rate) / (expected.sum(axis=0) / self._prior_rate + 1.0)
-        weights /= np.maximum(1.0 - rate, MIN_DISPERSION)
+        weights /= np.maximum(1.0 - rate, constants.STORE.min_dispersion)
         return redeemed * weights, expected * weights
 
     def describe_dynamics(self, redeemed: Table, expected: Table) -> Dynamics:
         priors, slots, parameters, interval_s = self._priors, self._slots, self._parameters, self._interval_s
-        # An error of the reported shares is no drift. It is common to the offers, so it is the level's.
+        # An error of the reported shares is no drift.
         drift_per_s, shares = priors.drift_per_s[slots], self._delays.shares
-        self._mean_share = mean_share = sum_offers(self._exposure * shares) / (sum_offers(self._exposure) + TINY)
         shares = np.maximum(1.0 - (1.0 - shares) / _MAX_DRIFT_OPEN_SHARE, 0.0)
         excess_per_s = estimate_excess_drift(redeemed * shares, expected * shares, interval_s, drift_per_s, parameters)
         self._drift_per_s = drift_per_s + excess_per_s
@@ -132,36 +129,33 @@ class _Refresher:
         log_path = np.log(self._path)
         step = np.diff(log_path, axis=0, prepend=log_path[:1])
         level_step = step.mean(axis=2, keepdims=True)
-        level_drift_per_s = (
-            priors.level_drift_per_s[slots] + parameters.level_drift_per_day / DAY_S + 0.5 * excess_per_s
+        step_share, reported = constants.STORE.path_step_share, sum_offers(self._exposure * self._delays.shares)
+        interval_counts = np.maximum(
+            self._ages.half_span_s[..., None] * (2 / HOUR_S / cohorts.MAX_REFRESH_HOUR_COUNT), 1.0
         )
-        level_variance = level_drift_per_s * interval_s + parameters.path_step_share * level_step**2
-        level_variance[:-1] += parameters.open_level_variance * (1.0 - mean_share) * (mean_share > 0.0)
-        level_variance[0] = loadings[:, 0, :1] ** 2
         return Dynamics(
-            interval_s,
-            self._drift_per_s * interval_s + parameters.path_step_share * (step - level_step) ** 2,
-            level_variance,
-            self._is_open,
-            np.maximum(variance, parameters.filter_variance),
-            priors.zero_probability[slots],
+            interval_s=interval_s,
+            variance=self._drift_per_s * interval_s + step_share * (step - level_step) ** 2,
+            level_variance=priors.level_drift_per_s[slots] * interval_s + step_share * level_step**2,
+            is_open=self._is_open,
+            discounts=np.maximum(reported - dot_offers(self._exposure, self._counted_shares), 0.0) / (reported + TINY),
+            straddle_shares=np.minimum(
+                (sum_offers(self._exposure) / interval_counts + 1.0) / (self._exposure + 1.0), 1.0
+            ),
+            usual_variance=np.maximum(variance, parameters.filter_variance),
+            store_variance=loadings[:, 0, :1] ** 2,
+            zero_probability=priors.zero_probability[slots] * compute_odds(-redeemed.sum(axis=0)),
+            first_cohort=cohorts.count_unused_cohorts(self._schedule),
         )
 
     def infer_rates(self, redeemed: Table, expected: Table, history: History) -> point_masses.Posterior:
         values = self._offers.values
         usual = fit_usual_rates(history, self._view, values, self._parameters)
-        # A cohort's level is the present one as far as its reports have arrived.
-        levels = history.levels / history.held_shares
-        level = levels[0]
-        for cohort_level, gain in zip(
-            levels[1:], np.maximum(self._mean_share[1:], 0.01) ** _PRESENT_LEVEL_EXPONENT, strict=True
-        ):
-            level = level + gain * (cohort_level - level)
-        unit = self._prior_rate * level
+        unit = self._prior_rate * (history.levels[LAST] / history.held_shares[LAST])
         rate = np.where(history.episode_odds > 1.0, history.episode_rate, usual.rate) * unit
         rate = clip_values(rate, layout.MIN_RATE, layout.MAX_RATE)
         best_rate = (rate * values).max(axis=1, keepdims=True) / values
-        rise_rate = np.maximum(np.minimum(self._parameters.rise_ratio * best_rate, 1.0), rate)
+        rise_rate = np.maximum(np.minimum(constants.STORE.rise_ratio * best_rate, 1.0), rate)
         return point_masses.Posterior(
             redeemed, expected, history, usual, unit, rate / unit, best_rate / unit, rise_rate / unit
         )
@@ -174,20 +168,20 @@ class _Refresher:
             self._priors.compute_cycle_factors(self._slots, self._now_s),
         )
         size = np.where(is_episode, history.episode_size, posterior.usual.size)
-        remaining_s = np.clip(self._offers.end_s - self._now_s[:, None], 0.0, 2 * MAX_HORIZON_S).astype(np.float32)
-        remaining_s = clip_values(remaining_s - delays.mean_s, 0.0, MAX_HORIZON_S)
+        remaining_s = self._offers.end_s - self._now_s[:, None] - delays.mean_s
+        remaining_s = clip_values(remaining_s, 0.0, constants.STORE.max_horizon_s).astype(np.float32)
         horizon = to_column(self._checkouts_per_s) * remaining_s
         pending = (self._exposure * (1.0 - self._counted_shares * history.held_shares)).sum(axis=0)
 
         table = np.zeros((layout.INDEX_ROW_COUNT, *rate.shape), np.float32)
-        table[layout.SUCCESSES] = successes = np.maximum(1.0 - rate, MIN_DISPERSION) * size
+        table[layout.SUCCESSES] = successes = np.maximum(1.0 - rate, constants.STORE.min_dispersion) * size
         table[layout.TRIALS] = successes / np.minimum(rate * cycle_factor, layout.MAX_RATE)
         table[layout.PENDING] = pending
         # What is learned is of use until the offer ends, or until drift has added about as much variance again.
         decay = remaining_s * self._drift_per_s * size / parameters.drift_horizon_scale
         table[layout.HORIZON] = horizon / (1.0 + decay)
         table[layout.MATURITY] = delays.new_share * history.held_shares[LAST]
-        rise_odds = self._compute_rise_odds(posterior, pending, remaining_s)
+        rise_odds = self._compute_rise_odds(posterior, remaining_s)
         table[layout.RISE_ODDS] = rise_odds * parameters.test_scale * horizon * rise_rate
         table[layout.RISE_RATE] = rise_rate * cycle_factor
         table[layout.RISE_LOG_RATIO] = np.log(rise_rate / rate)
@@ -197,7 +191,7 @@ class _Refresher:
         table[layout.FALL_ODDS] = fall_odds / (1.0 + parameters.test_scale * horizon * rate) + zero_odds
         return table, rate
 
-    def _compute_rise_odds(self, posterior: point_masses.Posterior, pending: Table, remaining_s: Table) -> Table:
+    def _compute_rise_odds(self, posterior: point_masses.Posterior, remaining_s: Table) -> Table:
         """An offer may be the best from the start, since a cohort, after an episode, or after the leader's fall."""
         priors, slots, parameters, history = self._priors, self._slots, self._parameters, posterior.history
         redemptions_per_s = to_column(self._checkouts_per_s) * posterior.rise_ratio * posterior.unit
@@ -213,14 +207,19 @@ class _Refresher:
         prior_odds[0] = point_masses.compute_outlier_odds(
             posterior, self._view, priors.tail_share[slots], np.isfinite(priors.stale_s[slots]), parameters
         )
+        prior_odds[1:] += point_masses.compute_recovery_odds(posterior, self._view) * parameters.return_scale
         odds = point_masses.compute_rise_odds(posterior, prior_odds)
-        best_probability = point_masses.compute_best_probability(posterior) * (history.episode_odds > 1.0)
+        best_probability = point_masses.compute_best_probability(
+            posterior.usual.rate, posterior.usual.size, posterior.best_ratio
+        )
+        best_probability *= history.episode_odds > 1.0
         test_counts = count_tests(history.return_hazard_per_s * best_probability)
         odds += parameters.return_scale * best_probability / (np.maximum(history.episode_odds, 1.0) * test_counts)
-        # Pending decisions count against a rise, so that a test waits for its outcomes.
+        # Pending decisions count against a rise, so that a test waits for its outcomes. A long tail does not.
+        pending = (self._exposure * (1.0 - self._counted_shares * history.held_shares) ** 2).sum(axis=0)
         odds *= compute_odds(pending * (posterior.ratio - posterior.rise_ratio) * posterior.unit)
-        awaited = (self._exposure * (1.0 - self._counted_shares)).sum(axis=0)
-        return odds + point_masses.compute_runner_up_odds(posterior, awaited, parameters)
+        awaited = (self._exposure * (1.0 - self._counted_shares) * (1.0 - history.held_shares)).sum(axis=0)
+        return odds + point_masses.compute_rival_odds(posterior, awaited, parameters) * (1.0 - self._delays.new_share)
 
     def compute_reported_shares(self, history: History) -> Table:
         reported = (self._exposure * self._delays.shares * history.held_shares).sum(axis=0)

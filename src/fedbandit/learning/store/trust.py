@@ -2,7 +2,7 @@
 
 With the probability w, an offer's rate in this store has nothing to do with the view. w is small, or moderate, or 1,
 and the store learns which from the likelihood of all its offers. So the offers that it has tried decide how far it
-believes the view about those that it has not. It learns the spread of its rates around the view's in the same way.
+believes the view about those that it has not.
 """
 
 from typing import NamedTuple
@@ -24,8 +24,6 @@ _MAX_LOG_RATIO = 8.0
 _MAX_ALONE_SHARE = 0.99
 _MIN_ALONE_WEIGHT = 0.02  # Of an offer without evidence, in the line that holds without the view.
 _SLOPE_DAMPING = 0.02
-_SPREAD_SIGNS = np.array([-1, 0, 1], np.float32)[:, None, None]
-_SPREAD_LOG_PRIOR = np.log(np.array([1, 2, 1], np.float32))[:, None, None]
 
 
 class ViewPrior(NamedTuple):
@@ -136,13 +134,7 @@ def fit_usual_rates(history: History, view: ViewPrior, values: Table, parameters
     weight = 1.0 / (1.0 + base_share * ratio)
     view_rate, variance = predict_rates(redeemed, expected, cavity, view.variance, loadings, weight)
 
-    # The spread is the view's, or narrower, or wider.
-    variances = variance + view.variance * np.expm1(parameters.spread_step * _SPREAD_SIGNS)
-    scores = compute_log_marginal(redeemed, expected * view_rate, 1.0 / variances) - alone_score
-    scores = np.log(compute_odds(scores) + base_share)
-    probabilities = compute_softmax(sum_offers(scores) + _SPREAD_LOG_PRIOR)
-    view_size = np.exp(-(probabilities * np.log(variances)).sum(axis=0))
-
+    view_size = 1.0 / variance
     ratio = compute_odds(alone_score - compute_log_marginal(redeemed, expected * view_rate, view_size))
     # A view whose best offers are not this store's shows as a level that is too low.
     level_variance = loadings[:, 0, :1] ** 2 + view.variance.mean(axis=1, keepdims=True)
