@@ -234,19 +234,6 @@ def test_evidence_from_before_a_long_downtime_keeps_its_date(wrong_offset_s):
     assert store.estimated_rates == pytest.approx([0.02, 0.1], rel=0.25)
 
 
-def test_niche_of_one_offer_makes_stores_test_the_others():
-    shares = []
-    for seed in range(6):
-        store = LoneStore([0.2, 0.02, 0.08], seed=seed)
-        for _ in range(3):
-            probability = np.array([1e-7, 0.05, 1e-7])
-            model = create_precise_model([0.02, 0.02, 0.08], store.now_s, outlier_probability=probability)
-            store.learner.set_offers(store.catalogue, model, store.now_s)
-            served = store.serve_checkouts(1800, interval_s=2.0)
-        shares.append((served == 0).mean())
-    assert np.mean(shares) > 0.8, shares
-
-
 def test_worthless_offer_does_not_rank_first_when_it_is_added_again():
     store = LoneStore([0.0, 0.1, 0.05])
     store.serve_checkouts(6_000, offers=[0, 1, 2])

@@ -81,8 +81,7 @@ class StorePriors(NamedTuple):
             prior.store_variance + prior.mean_variance,
             np.minimum(prior.pending_variance, prior.mean_variance),
             prior.zero_probability,
-            # Where one offer has a niche, others are likely to have one that the chain has not found.
-            np.maximum(prior.outlier_probability, prior.outlier_probability.mean()),
+            prior.outlier_probability,
             prior.delay_size,
             np.maximum(np.diff(shares, axis=0, prepend=0.0), _MIN_DELAY_DENSITY),
             _pad_rows(np.vstack([level, contrast, prior.loadings]), 2 + MAX_FACTOR_COUNT),
