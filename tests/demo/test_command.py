@@ -1,5 +1,6 @@
 """`fedbandit demo` and `fedbandit fleet` as real processes."""
 
+import contextlib
 import dataclasses
 import json
 import os
@@ -14,7 +15,7 @@ import pytest
 from fedbandit.server.deployment import find_free_ports
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import load_workload, save_workload
-from tests.waiting import wait_for_processes
+from tests.waiting import wait_for_processes, wait_until
 
 FEDBANDIT = [sys.executable, "-m", "fedbandit"]
 CAMPAIGN_DURATION_S = 20_000
@@ -171,3 +172,23 @@ def test_aggregator_listens_within_the_requested_ports(start_command):
     children = psutil.Process(demo.pid).children(recursive=True)
     ports = {each.laddr.port for child in children for each in child.net_connections() if each.status == "LISTEN"}
     assert ports == {port + 1, port + 4}
+
+
+@pytest.mark.slow
+def test_stores_connect_only_to_the_gateway_and_keep_the_promises(start_command):
+    port = find_free_ports(37)
+    demo = start_command("demo", "--replicas", 1, "--gateways", 1, "--stores", 2, "--duration", 15, "--port", port)
+    used_ports = set()
+
+    def record_used_ports():
+        for process in psutil.Process(demo.pid).children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                if "fleet" in process.cmdline():
+                    used_ports.update(each.raddr.port for each in process.net_connections() if each.raddr)
+        return port + 31 in used_ports or demo.poll() is not None
+
+    read_until(demo, "lose their link")
+    wait_until(record_used_ports)
+    assert used_ports - {port} == {port + 31}
+    exit_code, output = wait_for_exit(demo)
+    assert exit_code == 0, output
