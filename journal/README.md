@@ -12,7 +12,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 - [Late reports in the chain's estimator](design/chain-delays.md)
 - [A demand for late evidence](design/late-demand.md)
-- [The next store learner](design/store-learner.md)
+- [The store's learner](design/store-learner.md)
 - [The frozen centralized learner](design/centralized-frozen.md)
 - [The research loop](design/research-loop.md)
 - [The launch on real stores](design/launch-on-real-stores.md)
@@ -55,6 +55,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 ## Replication and serving
 
 - [Gateways](design/gateways.md)
+- [Rolling upgrades, and growth from one replica](design/rolling-upgrades.md)
 - [A view's sections and patches](design/view-sections.md)
 - [Limits on commands](design/command-limits.md)
 - [The report process](design/report-process.md)
@@ -85,6 +86,9 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Coupon codes, receipts and the light client](design/coupon-codes.md)
 - [Admin commands: crash safety, restores and the store path](design/admin-commands.md)
 - [Reading spreadsheets without guessing](design/csv-import.md)
+- [Tags, local dates, payloads and totals](design/flyers.md)
+- [Caps on prints and redemptions](design/caps.md)
+- [Users, sessions and the audit trail](design/users-and-audit.md)
 - [The dashboard's numbers](design/dashboard.md)
 - [Measuring regret with real store processes](design/demo-fleet.md)
 - [A first deployment from the docs alone](design/new-user-trial.md)

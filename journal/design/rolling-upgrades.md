@@ -55,3 +55,5 @@ replica has no control port on which they could say so. A store's witness stops 
 
 The running replica keeps serving until both others answer with their markers, so the order of the operator's steps does not matter.
 Its log always has the epoch 1, which the new replicas can know without asking. The state keeps its own epoch.
+
+30 runs of `tests/admin/test_growth.py` with further seeds, each with three rounds of kills from the conversion on, ended with one working cluster.
