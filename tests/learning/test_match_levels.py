@@ -86,9 +86,14 @@ def test_checkouts_without_levels_get_the_best_mean_and_teach_no_level():
     assert store.get_lifts()[0, 0] < 0.5
 
 
-def test_shared_lifts_outlast_the_offers_that_showed_them():
+@pytest.mark.parametrize("interruption", [None, "pause", "restart"])
+def test_shared_lifts_outlast_the_offers_that_showed_them(interruption):
     store = MatchedStore(np.tile(RATES, 2), create_catalogue(8))
     store.serve_checkouts(5_000)
+    if interruption == "pause":
+        store.set_catalogue(create_catalogue(8, is_paused=True))
+    elif interruption == "restart":
+        store.learner = StoreLearner.load(store.learner.dump())
     store.set_catalogue(replace(store.catalogue, offers=create_catalogue(16).offers[8:]))
     lifts = store.get_lifts()[:, :8]
     assert lifts[3] / lifts[1] == pytest.approx(16 / 3, rel=0.35)

@@ -7,6 +7,7 @@ Invariant: when a refresh runs, and which operations it executes, depend on no o
 """
 
 import bisect
+import math
 from collections.abc import Collection, Mapping
 from functools import partial
 from typing import Self
@@ -70,6 +71,8 @@ class StoreLearner:
         self._rates = np.zeros(0)
         self._lifts = StoreLifts(self._create_lifts(0))
         self._level_lifts: tuple[float, ...] = ()
+        self._live_ids: dict[str, None] | None = None
+        """The offers that have not ended, paused or not. None after a start, when any offer may have ended since."""
         self.prior_values: dict[str, float] = {}
         self._reset_ranking([])
         self._update_cohort_starts()
@@ -126,10 +129,11 @@ class StoreLearner:
         old_active_ids, self._level_lifts = self.prior_values, catalogue.level_lifts
         self._evidence, self._selection, self._rates = evidence, selection, np.zeros(0)
         self._active = ActiveOffers.create(selection) if selection.columns else None
-        live_ids = {offer.offer_id for offer in catalogue.offers if offer.end_s is None or offer.end_s > now_s}
+        old_live_ids = old_columns if self._live_ids is None else self._live_ids
+        self._live_ids = dict.fromkeys(each.offer_id for each in catalogue.offers if (each.end_s or math.inf) > now_s)
         self._lifts.set_offers(
             np.array([old_columns.get(offer_id, -1) for offer_id in offer_ids], np.int64),
-            [old_columns[offer_id] for offer_id in old_active_ids if offer_id not in live_ids],
+            [old_columns[offer_id] for offer_id in old_live_ids if offer_id not in self._live_ids],
             has_new_offers=any(offer_ids[column] not in old_active_ids for column in selection.columns),
         )
         self._reset_ranking(offer_ids)
