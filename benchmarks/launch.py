@@ -34,7 +34,7 @@ def count_connections() -> int:
 
 def run_demo(options: list[str], duration_s: float) -> np.ndarray:
     """Return rows of the time since the campaign's start, the connections so far, and the time in `CPU_STATES`."""
-    rows, start_s, is_finished = [], None, threading.Event()
+    rows, start_s, line_count, is_finished = [], np.inf, 0, threading.Event()
 
     def sample_cpu_times() -> None:
         while not is_finished.wait(0.5):
@@ -46,8 +46,9 @@ def run_demo(options: list[str], duration_s: float) -> np.ndarray:
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         for line in process.stdout:
             click.echo(line, nl=False, err=True)
-            if start_s is None and ("decisions" in line or "starting" in line):
-                start_s = time.monotonic() - duration_s / PROGRESS_LINE_COUNT
+            if line.endswith(("GiB\n", "starting\n")):  # A progress line, which a busy machine prints late.
+                line_count += 1
+                start_s = min(start_s, time.monotonic() - duration_s * line_count / PROGRESS_LINE_COUNT)
     is_finished.set()
     if process.returncode:
         raise click.ClickException(f"the demo exited with code {process.returncode}")

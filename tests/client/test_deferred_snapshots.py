@@ -7,7 +7,11 @@ import pytest
 from hypothesis import Phase, given, settings
 
 from fedbandit import OutcomeResult, StoreClient
-from fedbandit.client.background.commits import CHECKPOINT_INTERVAL_REAL_S, SNAPSHOT_INTERVAL_REAL_S
+from fedbandit.client.background.commits import (
+    CHECKPOINT_INTERVAL_REAL_S,
+    MAX_CHECKPOINT_INTERVAL_REAL_S,
+    SNAPSHOT_INTERVAL_REAL_S,
+)
 from fedbandit.client.decisions.open_decisions import BLOCK_ENTRY_COUNT
 from fedbandit.client.storage import event_journal
 from fedbandit.client.storage.database import Database
@@ -22,12 +26,13 @@ class JournalingClient(StoreClient):
 
 
 def create_store(directory, offer_count=3, **options):
-    """Return a store, and the times of its commits, of its checkpoints and of the saves of its learner."""
-    clock, times_s = ManualClock(), {"commit": [], "checkpoint": [], "learner": []}
+    """Return a store, and the times of its commits, its durable commits, its checkpoints and its learner's saves."""
+    clock, times_s = ManualClock(), {"commit": [], "sync": [], "checkpoint": [], "learner": []}
 
     class RecordingDatabase(Database):
         def commit_records(self, records, *, is_durable):
             times_s["commit"].append(clock.true_s)
+            times_s["sync"] += [clock.true_s] * is_durable
             times_s["learner"] += [clock.true_s] * (Section.LEARNER in records.tables[Table.SECTIONS])
             super().commit_records(records, is_durable=False)
 
@@ -62,12 +67,19 @@ def test_commits_are_rare_and_a_crash_loses_no_outcome(tmp_path):
     assert {store.client.record_outcome(each.decision_id, True) for each in decisions} == {OutcomeResult.DUPLICATE}
 
 
-def test_checkpoint_syncs_the_events_until_a_second_before_it(tmp_path):
+def test_events_are_synced_every_half_minute_with_rare_checkpoints(tmp_path):
     store, times_s = create_store(tmp_path)
-    serve_steadily(store, int(3.5 * CHECKPOINT_INTERVAL_REAL_S))
-    assert len(times_s["checkpoint"]) == 4
-    for checkpoint_s in times_s["checkpoint"][1:]:
-        assert any(0 < checkpoint_s - commit_s < 1 for commit_s in times_s["commit"])
+    serve_steadily(store, int(2.1 * MAX_CHECKPOINT_INTERVAL_REAL_S))
+    assert len(times_s["checkpoint"]) == 3
+    assert np.diff([*times_s["sync"], store.clock.true_s]).max() < CHECKPOINT_INTERVAL_REAL_S + 1
+
+
+def test_checkpoints_are_frequent_again_once_every_slot_has_a_commit(tmp_path, monkeypatch):
+    store, times_s = create_store(tmp_path)
+    serve_steadily(store, 5)
+    monkeypatch.setattr(event_journal.EventJournal, "write_events", Mock())
+    serve_steadily(store, int(2.2 * CHECKPOINT_INTERVAL_REAL_S))
+    assert len(times_s["checkpoint"]) == 3
 
 
 @pytest.mark.parametrize("cause", ["failed journal", "blocked journal", "decision log", "many checkouts"])

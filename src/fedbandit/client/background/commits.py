@@ -20,8 +20,8 @@ from fedbandit.protocol.errors import StorageError
 CHECKPOINT_INTERVAL_REAL_S = 30.0
 SNAPSHOT_INTERVAL_REAL_S = 10.0
 """While the journal works. A commit takes more CPU time and writes more bytes than all else in a slot."""
-CHECKPOINT_LEAD_REAL_S = 1.0
-"""A checkpoint syncs only earlier commits, so the slot before it has one."""
+MAX_CHECKPOINT_INTERVAL_REAL_S = 300.0
+"""The log of such rare commits grows slowly. A durable commit then syncs it, with one fsync in place of three."""
 MAX_SAVE_DELAY_REAL_S = 10.0
 """After so long without a saved snapshot, the status reports it, whatever the cause."""
 DECISION_LOG_CLOSE_TIMEOUT_S = 5.0
@@ -40,7 +40,8 @@ class Committer:
         self._instance_id = secrets.token_hex(8)
         self._started_count = self._written_count = self._synced_count = 0
         self._saved_real_s = time.monotonic()
-        self._next_checkpoint_s = -math.inf
+        self._next_checkpoint_s = self._latest_checkpoint_s = self._next_sync_s = -math.inf
+        self._has_deferred_since_sync = False
         self._next_snapshot_s = -math.inf
         self._snapshot_checkout_count = self._journaled_count = 0
         self._deferred_snapshot = (0, 0)
@@ -78,6 +79,8 @@ class Committer:
         ):
             return False
         store.decider.advance_time(now_s)
+        next_checkpoint_s = now_s + CHECKPOINT_INTERVAL_REAL_S * store.timeline.clock.scale
+        self._next_checkpoint_s, self._has_deferred_since_sync = min(next_checkpoint_s, self._latest_checkpoint_s), True
         self._journaled_count, self._saved_real_s = self._get_journaled_count(), time.monotonic()
         self._started_count += 1
         self._deferred_snapshot = (self._started_count, journal.get_end_position())
@@ -97,13 +100,8 @@ class Committer:
         """Take a snapshot and commit it. Return False if that fails, or if nothing has changed."""
         store, journal = self._store, self._store.dependencies.journal
         self.take_snapshot(now_s)
-        is_checkpoint_due, scale = now_s >= self._next_checkpoint_s, store.timeline.clock.scale
-        if is_checkpoint_due:
-            self._next_checkpoint_s = now_s + CHECKPOINT_INTERVAL_REAL_S * scale
-        if store.dependencies.decision_log is None:  # A replay repeats the events of a log that it cannot read back.
-            self._next_snapshot_s = min(
-                now_s + SNAPSHOT_INTERVAL_REAL_S * scale, self._next_checkpoint_s - CHECKPOINT_LEAD_REAL_S * scale
-            )
+        is_checkpoint_due = now_s >= self._next_checkpoint_s
+        self._schedule_commits(now_s, is_checkpoint_due)
         # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
         # Before a request it forces a commit, whose running time would otherwise show that late outcome.
         if self.is_durable_commit_due or is_request_near or is_checkpoint_due:
@@ -162,6 +160,19 @@ class Committer:
             raise StorageError(f"the changes since the start are lost: {self.storage_error}")
         if self._write_error is not None:
             raise StorageError(f"the changes since the last successful write are lost: {self._write_error}")
+
+    def _schedule_commits(self, now_s: float, is_checkpoint_due: bool) -> None:
+        """A checkpoint syncs only the commits before it, so a durable commit syncs the events of deferred snapshots."""
+        scale = self._store.timeline.clock.scale
+        if is_checkpoint_due:
+            self._next_checkpoint_s = now_s + CHECKPOINT_INTERVAL_REAL_S * scale
+            self._latest_checkpoint_s = now_s + MAX_CHECKPOINT_INTERVAL_REAL_S * scale
+        if self._has_deferred_since_sync and (is_checkpoint_due or now_s >= self._next_sync_s):
+            self.is_durable_commit_due = True
+        if is_checkpoint_due or self.is_durable_commit_due:
+            self._next_sync_s, self._has_deferred_since_sync = now_s + CHECKPOINT_INTERVAL_REAL_S * scale, False
+        if self._store.dependencies.decision_log is None:  # A replay repeats events in a log that it cannot read back.
+            self._next_snapshot_s = min(now_s + SNAPSHOT_INTERVAL_REAL_S * scale, self._next_sync_s)
 
     def _get_journaled_count(self) -> int:
         count, position = self._deferred_snapshot

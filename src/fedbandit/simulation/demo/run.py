@@ -61,6 +61,8 @@ MAX_LEADER_DOWN_S = 20.0
 MAX_COHORT_WAIT_S = 660.0
 OPEN_CORE_S = 0.08
 """The core time allowed for a store to create its database and fetch a first view before the campaign starts."""
+OPEN_DISK_S = 0.005
+"""The same for the disk, which the stores of a machine share. Those steps take 9 fsyncs."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -181,7 +183,8 @@ class CampaignRun:
 
     def _start_campaign(self, admin: AdminClient) -> None:
         workload, clock = self._campaign.workload, self._clock
-        delay_s = START_DELAY_S + OPEN_CORE_S * workload.store_count / self._setup.core_count
+        open_s = max(OPEN_CORE_S / self._setup.core_count, OPEN_DISK_S / (self._setup.machine_count or 1))
+        delay_s = START_DELAY_S + open_s * workload.store_count
         self._start_s = clock.get_time_s() + delay_s * clock.scale
         catalogue = build_catalogue(workload, self._start_s, self._setup.conditions)
         admin.submit_change(SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s))

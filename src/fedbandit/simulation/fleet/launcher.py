@@ -22,7 +22,7 @@ import psutil
 from fedbandit.client.http.transport import HttpsTransport
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
-from fedbandit.protocol.host_tuning import disable_wakeup_preemption, lower_priority
+from fedbandit.protocol.host_tuning import disable_wakeup_preemption, ignore_refusal, lower_priority
 from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError
 from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.fragmentation import fill_allocator_gaps
@@ -53,7 +53,7 @@ MEMORY_SAMPLING_TIME_S = 0.015
 MIN_BATCH_INTERVAL_S = 0.05
 WAKEUPS_PER_CORE_S = 100
 STORE_NICENESS = 19
-"""The replicas of a real chain do not compete with its stores for cores."""
+"""The replicas of a real chain do not compete with its stores for cores, or for a disk."""
 
 
 class Launcher:
@@ -106,6 +106,8 @@ class Launcher:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             lower_priority(STORE_NICENESS)
             disable_wakeup_preemption()  # Another store would evict its caches in the middle of a step.
+            with ignore_refusal("lower the I/O priority"), contextlib.suppress(psutil.Error):
+                psutil.Process().ionice(psutil.IOPRIO_CLASS_IDLE)
             os.close(self._channel.connection.detach())
             os.close(self._start_writer)
             os.read(self._start_reader, 1)
