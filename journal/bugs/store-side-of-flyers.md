@@ -17,6 +17,7 @@ The column `revision` has the series' random ID and its number of events. The su
 the files a second time if a later revision replaces an earlier one. A rollback that the copy detector cannot see continues the series, and the shorter history of that day is lost.
 
 With 5,000 new offers a week, 22 of 2,398 redemptions had no offer ID, because only 10,000 retired offers kept their codes. Now 40,000 do.
+The same happened to all coupons of a terminal whose backlog reached a wiped agent before its first view. A block now keeps those offers' IDs.
 
 ## Decisions of up to 107 ms after each refresh
 

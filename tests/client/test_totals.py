@@ -101,6 +101,15 @@ def test_redemption_counts_for_an_offer_that_the_learner_has_forgotten(store, mo
     assert read_counts(store) == {(get_day(store.clock.true_s), "apple"): (1, 1)}
 
 
+def test_redemption_counts_for_a_terminals_offer_that_the_store_has_never_had(store):
+    """As when a terminal's backlog reaches a wiped agent before the first view does."""
+    decision_id = store.client.import_decision(OfflineDecision("t0123456789abcdef", 3, "dates"))
+    store.client.close()
+    store.start_client()
+    store.client.record_outcome(decision_id, True)
+    assert read_counts(store) == {(get_day(store.clock.true_s), "dates"): (1, 1)}
+
+
 def test_redemption_counts_for_its_offer_after_three_weeks_of_the_largest_flyers():
     offer_codes = OfferCodes(Records())
     for week in range(5):

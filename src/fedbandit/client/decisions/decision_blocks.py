@@ -30,6 +30,8 @@ class Block(msgspec.Struct, array_like=True, gc=False):
     """The save of the learner that `learned_states` refers to. A later save includes all of `states`."""
     levels: bytearray = bytearray()
     """Each decision's match level. It is empty in a block of release 0.3.0 or earlier."""
+    uncoded_offer_ids: dict[int, str] = {}
+    """By index, the offers of a terminal's decisions that had no code. Only catalogues may issue one."""
 
     def __post_init__(self) -> None:
         self.levels += bytes([NO_MATCH_LEVEL]) * (len(self.states) - len(self.levels))

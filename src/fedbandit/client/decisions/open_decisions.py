@@ -129,6 +129,8 @@ class OpenDecisions:
         block.states += bytes(added_count)
         block.levels += bytes(added_count)
         offer_code = self._offer_codes.codes.get(offer_id, NO_OFFER_CODE)
+        if offer_code == NO_OFFER_CODE:
+            block.uncoded_offer_ids[index] = offer_id
         ENTRY.pack_into(block.entries, index * ENTRY.size, offer_code, now_s - block.start_s)
         block.states[index], block.levels[index] = PENDING, level
         self.totals.add_print(offer_id, now_s - age_s + self.campaign_offset_s)
@@ -156,7 +158,9 @@ class OpenDecisions:
         delay_bin = bisect.bisect_left(_DELAY_BIN_END_S, delay_s)
         block.states[index] = FIRST_DELAY_BIN + delay_bin
         self._learner.add_redemption(offer_id, decision_s, delay_bin, block.levels[index])
-        self.totals.add_redemption(offer_id, now_s - age_s + self.campaign_offset_s)
+        self.totals.add_redemption(
+            offer_id or block.uncoded_offer_ids.get(index, ""), now_s - age_s + self.campaign_offset_s
+        )
         self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
 
