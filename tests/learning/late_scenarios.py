@@ -60,6 +60,9 @@ SCENARIOS = {
     "no-window-one-day": Scenario(delay_by(DAY_S, 1.0), 30.0, 20 * DAY_S, 12 * HOUR_S),
     "closed-days": Scenario(redeem_on_a_later_open_day, 7 * DAY_S, 14 * DAY_S, 6 * HOUR_S, {"closed_s": CLOSED_S}),
     "weekly-rotation": Scenario(delay_by(DAY_S, 0.5), 7 * DAY_S, 28 * DAY_S, 12 * HOUR_S, {"lifetime_s": 7 * DAY_S}),
+    "weekly-rotation-of-day-stores": Scenario(
+        delay_by(DAY_S, 1.0), 7 * DAY_S, 21 * DAY_S, 6 * HOUR_S, {"lifetime_s": 7 * DAY_S, "open_s": 12 * HOUR_S}
+    ),
     "almost-no-redemptions": Scenario(
         lambda _, decision_s, __: 0.003 + 0 * decision_s, 30.0, 6 * DAY_S, 6 * HOUR_S, {}, 0.003
     ),

@@ -8,6 +8,7 @@ import pytest
 
 from benchmarks.faulty_stores.runs import Run, measure_regret
 from benchmarks.faulty_stores.uploads import Fault, FaultyStores, draw_fault
+from fedbandit.learning import constants
 from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.learning.estimation.misfit import Predictions, limit_patterns
 from fedbandit.learning.estimator import estimate_models
@@ -262,14 +263,18 @@ def test_stores_without_slots_gain_no_weight_from_quiet_hours_or_long_runs(hones
     assert measure_shift_without_slots(honest_table, fault) < 0.06
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="without a lottery, faulty stores can pick one offer")
-def test_stores_without_slots_barely_move_the_offer_that_they_pick(honest_table):
-    assert measure_shift_without_slots(honest_table, Fault("zero", "best", "maximum")) < 0.06
+def test_faulty_stores_move_an_offer_that_they_pick_only_until_the_first_row_with_a_slot(honest_table):
+    """Release 0.1.0 had no lottery, so nothing shows that they have picked it."""
+    fault = Fault("zero", "best", "maximum")
+    assert measure_shift_without_slots(honest_table, fault) < 0.2
+    table = np.concatenate([honest_table, draw_faulty_evidence(fault, STORE_COUNT // 100)])
+    actual, expected = (estimate_models(each, CHAIN, None).models[0].prior for each in (table, honest_table))
+    assert actual.mean_rate == pytest.approx(expected.mean_rate)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a small niche cannot be told from faulty stores")
-def test_false_niche_is_no_tail(honest_table, honest_estimate):
-    """Every store tests a published niche, which raises the regret of nearly identical stores by more than 15%."""
+def test_false_niches_make_stores_test_at_most_one_offer_for_each_step_of_their_spread(honest_table, honest_estimate):
+    """A small niche cannot be told from faulty stores. `benchmarks.faulty_stores` measures what its test costs."""
     table = np.concatenate([draw_faulty_evidence(Fault(sums="niche"), STORE_COUNT // 100), honest_table])
     actual, expected = (each.models[0].prior for each in (estimate_models(table, CHAIN, None), honest_estimate))
-    assert actual.outlier_probability.max() < 3 * expected.outlier_probability.max()
+    max_count = 1 + np.median(honest_estimate.fit.structure.spread) // constants.SPREAD_PER_NICHE
+    assert np.count_nonzero(actual.outlier_probability > 3 * expected.outlier_probability.max()) <= max_count

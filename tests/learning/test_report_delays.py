@@ -155,6 +155,15 @@ def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
 
 
 @pytest.mark.slow
+def test_rates_are_not_low_from_the_second_week_of_a_rotation():
+    """Release 0.3.0 has 0.62 to 0.85 of the truth."""
+    runs = [late_scenarios.record_ratios("weekly-rotation-of-day-stores", seed) for seed in range(4)]
+    assert np.mean([np.nanmedian(rates[ages_s > 8 * DAY_S]) for ages_s, _, rates, _ in runs]) == pytest.approx(
+        1, abs=0.15
+    )
+
+
+@pytest.mark.slow
 def test_rates_do_not_stay_low_after_closed_days():
     runs = [late_scenarios.record_ratios("closed-days", seed) for seed in range(100, 104)]
     rates = np.concatenate([each[ages_s > late_scenarios.CLOSED_S[1] + DAY_S] for ages_s, _, each, _ in runs])

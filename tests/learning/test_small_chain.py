@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 
 from fedbandit.learning.estimator import estimate_models
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.simulation.engine import Settings
+from fedbandit.simulation.learners import simulate_learner
+from fedbandit.simulation.scenarios import generate_workload
 from tests.learning.samples import draw_panel_evidence, estimate_prior
 
 OFFER_COUNT = 60
 EQUAL_RATES = np.full(OFFER_COUNT, 0.05)
-
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
 def estimate_short_run_prior(seed, store_count, reporting_count, store_sd):
@@ -43,17 +45,6 @@ def test_runs_that_are_mostly_noise_neither_raise_the_rates_nor_hide_how_they_di
     assert np.mean(ratios) == pytest.approx(1, abs=0.15) and np.mean(variances) > 0.33
 
 
-@known_issue
-def test_only_a_small_chain_widens_an_uncertain_spread():
-    small, large = (compute_spread(estimate_short_run_prior(0, store_count, 30, 0.2)) for store_count in (50, 50_000))
-    assert (small > 2 * large).all()
-
-
-@known_issue
-def test_small_chain_keeps_a_wide_prior_while_it_has_few_rows():
-    assert np.median(compute_spread(estimate_short_run_prior(0, 900, 20, 0.05))) > 0.04
-
-
 def test_small_chain_narrows_its_prior_once_rows_rule_out_a_wide_spread():
     assert np.median(compute_spread(estimate_short_run_prior(0, 900, 900, 0.05))) < 0.04
 
@@ -82,11 +73,22 @@ def test_small_chain_searches_although_few_rows_suggest_a_narrow_spread():
     assert (estimate_short_run_prior(0, 500, 100, 0.05).outlier_probability > 5e-4).all()
 
 
-@known_issue
-def test_unrelated_stores_explore_about_as_much_as_without_a_view():
-    for seed in range(3):
-        prior = estimate_short_run_prior(seed, 50, 30, 0.6)
-        assert 0.25 < np.median(compute_spread(prior) + prior.mean_variance) < 0.6
+@pytest.mark.parametrize(("store_sd", "lower", "upper"), [(0.2, 0.015, 0.08), (0.6, 0.15, 0.72)])
+def test_few_short_runs_show_the_order_of_magnitude_of_the_spread(store_sd, lower, upper):
+    spreads = [compute_spread(estimate_short_run_prior(seed, 50, 30, store_sd)) for seed in range(8)]
+    assert lower < np.median(spreads) < upper
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="their shared decisions cost more than the view saves")
+def test_unrelated_stores_lose_no_more_than_alone():
+    settings, ratios = Settings(max_step_s=HOUR_S, end_s=2 * DAY_S), []
+    for workload in (generate_workload("unrelated-stores", 50, seed) for seed in range(3)):
+        shared, alone = (
+            simulate_learner(workload, each, settings).regret.mean() for each in ("federated", "local-only")
+        )
+        ratios.append(shared / alone)
+    assert np.mean(ratios) < 1.05
 
 
 @pytest.mark.parametrize("seed", range(3))

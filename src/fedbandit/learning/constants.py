@@ -26,14 +26,25 @@ JUMP_HAZARD_PER_DAY = 0.0036  # Of an offer across the chain.
 SHOCK_HAZARD_PER_DAY = 0.012  # Of a change in all offers at once.
 CYCLE_SD = 0.27  # Of an offer between hours of the day, or between days of the week.
 CYCLE_LOG_ODDS = -1.2  # The prior log odds of one more cycle.
-DELAY_WINDOW_SHARE = 0.12  # The median delay over the outcome window.
-OWN_DELAY_PROBABILITY = 0.1  # That an offer does not have the delays of its window class.
-DELAY_TAIL_DENSITY = 0.04  # The prior density of much shorter delays, over its maximum.
+AVAILABILITY_CHANGE_COUNT = 0.2  # The expected changes of an offer's eligible share among its rows.
 VARIANCE_PRIOR_SD = 1.5  # Of the logarithm of each variance that the chain estimates.
+
+# The delays before any evidence.
+DELAY_WINDOW_SHARE = 0.12  # The median delay over the outcome window.
+DELAY_TAIL_DENSITY = 0.04  # The prior density of much shorter delays, over its maximum.
+OWN_DELAY_PROBABILITY = 0.1  # That an offer does not have the delays of its window class.
+CURVE_DEVIATION_SD = 0.5  # Of a small reported share's logarithm from the nearest curve.
+CURVE_CORRELATION_LENGTH = 1.5  # Of that deviation, in log age.
+PERIOD_JUMP_PROBABILITY = 0.01  # The least one of a rate's jump between two periods. The next three are relative to it.
+STOP_ODDS = 0.18  # That all redemptions end.
+CLASS_DELAY_CHANGE_ODDS = 3.0  # That a window class gets a new curve.
+OFFER_DELAY_CHANGE_ODDS = 0.5  # That an offer does.
+HOLD_ODDS = 15.0  # That a class's new curve holds back all reports, as closed days and late imports do.
+LATE_WAVE_POWER = 1.3  # An upper limit assumes a reported share of at least this power of the age over the window,
+MIN_EARLY_SHARE = 0.1  # and at least this share.
 
 # The uncertainty that a store adds to a view.
 CONTRAST_SD = 0.1  # Of the factor by which a store's offers differ more or less than the view's.
-STORE_DRIFT_SHARE = 0.23  # The drift between stores, over the chain's.
 
 
 class StoreConstants(NamedTuple):
@@ -42,7 +53,7 @@ class StoreConstants(NamedTuple):
     max_horizon_s: float = 28 * 86_400.0  # No exploration is planned further ahead.
     min_dispersion: float = 0.1  # A lower bound on the binomial variance's factor 1 - rate.
     jump_variance: float = 0.7  # Of a jump, and of an outlier.
-    path_step_share: float = 0.22  # The variance between stores of a step in the path, over its square.
+    path_step_share: float = 0.22  # The variance between stores of a jump or drift of the path, over its square.
     rise_hazard_per_day: float = 1.6e-5  # That an offer becomes a store's best, unseen by the chain.
     rise_ratio: float = 1.7  # A risen offer's revenue over the previous best.
 
@@ -51,9 +62,9 @@ STORE = StoreConstants()
 
 # The chain's fit.
 CELL_VARIANCE = 0.003  # What the model misses in one offer's hour.
-LEVEL_NOISE = 3e-4  # What it misses in one epoch's common level.
 MIN_SIGNAL_SHARE = 0.55  # A row shows the spread if its squared mean exceeds this share of its noise variance.
 RESIDUAL_LIMIT = 3.5  # In standard deviations. It bounds one row's influence.
+MAX_ROW_LOG_RATIO = 2.5  # It bounds one row's evidence for a change of delays or availability.
 REFIT_GROWTH = 0.12  # The new rows that make the slow parts' refit due, as a share of the earlier ones.
 REFIT_INTERVAL_S = 3 * 3600.0  # The same in time.
 
@@ -61,7 +72,6 @@ REFIT_INTERVAL_S = 3 * 3600.0  # The same in time.
 FAULTY_SHARE = 0.01  # The share of stores that may be faulty.
 FAULTY_ROW_SHARE = 0.025  # Their share of the rows, because they can answer every slot in full.
 SPREAD_PER_NICHE = 0.025  # Each such variance between stores admits one more niche that faulty stores could explain.
-MIN_PANEL_DENSITY = 0.05  # The share of assigned stores that must answer for a slot to count, and twice it in full.
 PANEL_RANGE_SLACK = 1.5  # How far a store's runs, costs and waits may lie outside its panel's range.
 MISFIT_SLACK = 2.0  # The misfit per row that a store may have, besides one outlier.
 OFFER_DRAW_SLACK = 4.0  # How much more often than the panel's mean a store may measure an offer.

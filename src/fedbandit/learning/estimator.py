@@ -91,7 +91,7 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     log_revenue = paths.offer[-1] + np.log(fit.offers.values)
     lag_s = DAY_S * float(np.median(error[:, log_revenue >= np.quantile(log_revenue, 0.8)])) / drift_per_day
     lag_share = lag_s / (lag_s + constants.STORE.max_horizon_s / 2)
-    unexplained_share = constants.STORE_DRIFT_SHARE + (1 - constants.STORE_DRIFT_SHARE) * lag_share
+    unexplained_share = constants.STORE.path_step_share + (1 - constants.STORE.path_step_share) * lag_share
 
     # Stores leave it to a large chain to confirm an offer's outliers. A small one sees too few stores to rule them out.
     size_share = compute_search_share(store_count)

@@ -28,10 +28,6 @@ _RATES = np.append(0, 2.0 ** np.arange(-9, 1)).astype(np.float32)
 _RATE_PRIOR = np.full(_RATES.shape, 1 / len(_RATES))
 _RATE_STEP_VARIANCE = 0.25
 """Of a bin's rate around the nearest of `_RATES`, over its square."""
-_CHANGE_COUNT = 0.2
-"""The expected changes of an offer's share among its rows."""
-_MAX_ROW_LOG_RATIO = 3.0
-"""One store may lack the offer, be alone in having it, or be faulty, so a change needs several rows."""
 _MAX_BIN_LOG_RATIO = 80.0
 """Within the range of 32-bit floats."""
 
@@ -86,7 +82,10 @@ class _Bins(NamedTuple):
 
 def _assign_bins(rows: Rows, offer_count: int) -> _Bins:
     sizes, ranks = np.bincount(rows.offers, minlength=offer_count), np.empty(len(rows.offers), np.intp)
-    ranks[np.lexsort((rows.times_s, rows.offers))] = np.arange(len(ranks)) - np.repeat(sizes.cumsum() - sizes, sizes)
+    by_time = np.argsort(rows.times_s, kind="stable")  # The rows are nearly in this order, and 16 bits sort by radix.
+    ranks[by_time[np.argsort(rows.offers[by_time].astype(np.uint16), kind="stable")]] = np.arange(
+        len(ranks)
+    ) - np.repeat(sizes.cumsum() - sizes, sizes)
     lengths = np.minimum(sizes, MAX_BIN_COUNT)
     order = np.argsort(-lengths, kind="stable")
     positions, columns = np.nonzero(np.arange(lengths.max())[:, None] < lengths[order])
@@ -133,7 +132,7 @@ def _compute_change_probability(rows: Rows, bins: _Bins) -> FloatArray:
     times_s = bins.sum_rows(rows.times_s - rows.times_s.min()) / np.bincount(bins.by_row)
     gaps_s = np.maximum(times_s - times_s[bins.previous], 0.0)
     spans_s = np.bincount(bins.offers, gaps_s)[bins.offers]
-    return np.asarray(_CHANGE_COUNT / 2 * (gaps_s / (spans_s + 1) + 1 / MAX_BIN_COUNT))
+    return np.asarray(constants.AVAILABILITY_CHANGE_COUNT / 2 * (gaps_s / (spans_s + 1) + 1 / MAX_BIN_COUNT))
 
 
 def _compute_count_likelihood(rows: Rows, bins: _Bins) -> _Table:
@@ -157,7 +156,9 @@ def _compute_sum_likelihood(rows: Rows, bins: _Bins) -> _Table:
 
 def _bound_likelihood(deviance: _Table, trust: _Table) -> _Table:
     log_ratio = (deviance - deviance.min(axis=1, keepdims=True)) / 2
-    return np.asarray(np.exp(-np.minimum(log_ratio, np.minimum(_MAX_ROW_LOG_RATIO * trust, _MAX_BIN_LOG_RATIO))))
+    return np.asarray(
+        np.exp(-np.minimum(log_ratio, np.minimum(constants.MAX_ROW_LOG_RATIO * trust, _MAX_BIN_LOG_RATIO)))
+    )
 
 
 def _smooth_states(likelihood: _Table, bins: _Bins, priors: FloatArray, change_probability: FloatArray) -> FloatArray:

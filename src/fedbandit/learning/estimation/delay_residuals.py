@@ -5,15 +5,12 @@ Both vanish where a curve is 1, so open evidence adapts to closed evidence and n
 
 import numpy as np
 
+from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.learning.estimation.delay_curves import LOG_AGES, interpolate_curves
 from fedbandit.learning.estimation.delay_smoother import Cells
 from fedbandit.learning.view.delay import normalize_log_weights
 
-DEVIATION_SD = 0.5
-"""Of a small share's logarithm from the nearest curve."""
-_CORRELATION_LENGTH = 1.5
-"""Of that deviation, in log age."""
 SIZES = np.array([0.5, 2.0, 10.0, 50.0, 1e4])
 _SIZE_LOG_PRIOR = np.log([0.02, 0.02, 0.02, 0.04, 0.9])
 
@@ -34,8 +31,11 @@ def refine_curves(
     similarity = np.exp(-2 * np.abs((position := np.append(0, np.diag(distances, 1).cumsum()))[:, None] - position))
 
     def compute_covariance(other_periods: IndexArray, log_ages: FloatArray, other_log_shares: FloatArray) -> FloatArray:
-        scales = [DEVIATION_SD * np.sqrt(np.maximum(-np.expm1(each), 0.0)) for each in (other_log_shares, log_shares)]
-        correlation = np.exp(-np.abs(log_ages[:, None] - cells.log_ages) / _CORRELATION_LENGTH)
+        scales = [
+            constants.CURVE_DEVIATION_SD * np.sqrt(np.maximum(-np.expm1(each), 0.0))
+            for each in (other_log_shares, log_shares)
+        ]
+        correlation = np.exp(-np.abs(log_ages[:, None] - cells.log_ages) / constants.CURVE_CORRELATION_LENGTH)
         return np.asarray(np.outer(*scales) * correlation * similarity[other_periods][:, periods])
 
     deviation = compute_covariance(periods, cells.log_ages, log_shares)

@@ -15,7 +15,7 @@ from fedbandit.learning.estimation.delay_curves import (
     compute_central_curves,
     interpolate_curves,
 )
-from fedbandit.learning.estimation.delay_residuals import DEVIATION_SD, refine_curves
+from fedbandit.learning.estimation.delay_residuals import refine_curves
 from fedbandit.learning.estimation.delay_smoother import LOG_RATES, RATE_STEP, Cells, Dynamics, Steps
 from fedbandit.learning.estimation.rows import Offers, Rows
 from fedbandit.learning.view.delay import normalize_log_weights
@@ -25,19 +25,9 @@ INTERVAL_SD = 1.96
 TAIL_PROBABILITY = 0.025
 PRIOR_CURVE = compute_central_curves(CLASS_CURVES.log_shares, CLASS_CURVES.prior[None])
 _RECENT_LENGTHS_S = HOUR_S * np.array([1, 3, 8])
-_MIN_JUMP_PROBABILITY = 0.01
-"""Of a rate between two periods."""
-_STOP_ODDS = 0.18
-"""The end of all redemptions over a jump of the rate. Offers run out, and reports stop."""
-_CLASS_CHANGE_ODDS, _OFFER_CHANGE_ODDS = 3.0, 0.5
-"""A new curve over a jump of the rate. Closed days delay all offers at once."""
-_HOLD_ODDS = 15.0
-"""Closed days and late imports hold back all reports of a class."""
 _OWN_SHARES = np.geomspace(0.003, 0.9, 20)[:, None]
 _UPPER_TAIL_PROBABILITY = 0.01
 """An upper limit must hold also where redemptions are unusually late."""
-_OFFER_VARIANCE = 1.0
-"""Wide, because an unusual rate alone must not give an offer its own curve."""
 _OFFER_BLOCK_SIZE = 128
 
 
@@ -59,10 +49,10 @@ class Periods(NamedTuple):
     def create_dynamics(self, steps: Steps, change_odds: float) -> Dynamics:
         days = np.abs(np.diff(self.middle_s[steps.periods], prepend=0.0)) / DAY_S
         drift = np.minimum(np.abs(np.diff(self.step_variance.cumsum()[steps.periods], prepend=0.0)) / RATE_STEP**2, 1.0)
-        jump = np.clip(constants.SHOCK_HAZARD_PER_DAY * days, _MIN_JUMP_PROBABILITY, 0.1)
+        jump = np.clip(constants.SHOCK_HAZARD_PER_DAY * days, constants.PERIOD_JUMP_PROBABILITY, 0.1)
         counts = self.has_new_window.cumsum(axis=0)
         is_changed = counts[steps.periods, steps.series] > counts[np.roll(steps.periods, 1), steps.series]
-        return Dynamics(drift, jump, _STOP_ODDS * jump, np.where(is_changed, 0.5, change_odds * jump))
+        return Dynamics(drift, jump, constants.STOP_ODDS * jump, np.where(is_changed, 0.5, change_odds * jump))
 
     def find_steps(self, steps: Steps) -> IndexArray:
         """Return, by period and series, the series' latest step until then or else its first, and -1 if it has none."""
@@ -117,11 +107,13 @@ def fit_classes(cells: Cells, periods: Periods, classes: IndexArray, window_s: F
     log_shares = interpolate_curves(
         CLASS_CURVES.log_shares, np.arange(len(CLASS_CURVES.prior)), cells.log_ages[:, None]
     )
-    dynamics, indexes = periods.create_dynamics(steps, _CLASS_CHANGE_ODDS), periods.find_steps(steps)
+    dynamics, indexes = periods.create_dynamics(steps, constants.CLASS_DELAY_CHANGE_ODDS), periods.find_steps(steps)
     dynamics = dynamics._replace(stop=dynamics.stop * (np.bincount(steps.cell_steps, cells.log_ages >= 0) > 0))
-    priors = CLASS_CURVES.compute_priors(window_s[np.unique(classes, return_index=True)[1]][steps.series], _HOLD_ODDS)
+    priors = CLASS_CURVES.compute_priors(
+        window_s[np.unique(classes, return_index=True)[1]][steps.series], constants.HOLD_ODDS
+    )
     # No curve of the set is exact. Other ages in the next period must not look like a jump of the rate.
-    inexact = cells._replace(spread=cells.spread + (DEVIATION_SD / 3) ** 2 * (cells.log_ages < 0))
+    inexact = cells._replace(spread=cells.spread + (constants.CURVE_DEVIATION_SD / 3) ** 2 * (cells.log_ages < 0))
     joint = delay_smoother.smooth_states(inexact, steps, log_shares, dynamics, rate_prior, priors)
     probabilities = np.vstack([joint.sum(axis=2, dtype=float), CLASS_CURVES.prior])
     # Redemptions beyond the window count in a rate only once rows show them, and not because its prior is higher.
@@ -146,7 +138,8 @@ class OfferFit(NamedTuple):
 
 def fit_offers(cells: Cells, periods: Periods, class_curves: FloatArray, window_s: FloatArray) -> OfferFit:
     """`cells` is relative to the level of the class. `class_curves` is by period and offer."""
-    rate_prior, parts = delay_smoother.create_rate_prior(_OFFER_VARIANCE), []
+    # The prior of the rate is wide, because an unusual rate alone must not give an offer its own curve.
+    rate_prior, parts = delay_smoother.create_rate_prior(constants.UNKNOWN_LEVEL_VARIANCE), []
     first_prior, change_prior = (
         np.column_stack([np.full(len(each), 1 - probability), probability * each])
         for each, probability in zip(
@@ -160,7 +153,7 @@ def fit_offers(cells: Cells, periods: Periods, class_curves: FloatArray, window_
             np.column_stack([_get_log_shares(members, class_curves), own]),
             delay_smoother.find_steps(members),
         )
-        dynamics = periods.create_dynamics(steps, _OFFER_CHANGE_ODDS)
+        dynamics = periods.create_dynamics(steps, constants.OFFER_DELAY_CHANGE_ODDS)
         priors = first_prior[steps.series], change_prior[steps.series]
         joint = delay_smoother.smooth_states(members, steps, log_shares, dynamics, rate_prior, priors)
         own_rates = (
@@ -176,7 +169,10 @@ def fit_offers(cells: Cells, periods: Periods, class_curves: FloatArray, window_
     own_curves, own_steps = np.zeros((len(weights), len(LOG_AGES))), np.flatnonzero(weights)
     own_curves[own_steps] = compute_central_curves(OFFER_CURVES.log_shares, probabilities[own_steps, 1:])
     curves = class_curves + weights[indexes, None] * (own_curves[indexes] - class_curves)
-    dynamics, is_refined = periods.create_dynamics(steps, _OFFER_CHANGE_ODDS), weights[indexes].max(axis=0) > 0
+    dynamics, is_refined = (
+        periods.create_dynamics(steps, constants.OFFER_DELAY_CHANGE_ODDS),
+        weights[indexes].max(axis=0) > 0,
+    )
     levels, errors, excess = _refine_series(cells, periods, dynamics, rate_prior, rates, curves, is_refined)
     late_probability = np.where(indexes[-1] < 0, constants.OWN_DELAY_PROBABILITY / 2, excess)
     return OfferFit(curves, levels, weights[indexes[-1]], errors, late_probability, probabilities[steps.cell_steps, 0])

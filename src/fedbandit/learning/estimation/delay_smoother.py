@@ -22,8 +22,6 @@ _MODEL_VARIANCE = constants.CELL_VARIANCE + (np.minimum(np.gradient(LOG_RATES), 
 _RATES = np.exp(LOG_RATES, dtype=np.float32)
 _DISTANCES = LOG_RATES[:, None] - LOG_RATES
 _DEGREES_OF_FREEDOM = 20.0
-_MAX_ROW_LOG_RATIO = 2.5
-"""A store may be faulty or unusual, so no single row decides between curves."""
 
 
 class Cells(NamedTuple):
@@ -134,7 +132,7 @@ def _compute_likelihood(cells: Cells, steps: Steps, log_shares: FloatArray) -> N
     point = (2 * means + np.maximum(rates, 0)) / 3
     variance = noise + (sampling + (spread + _MODEL_VARIANCE.astype(np.float32)) * point) * point + np.float32(1e-12)
     misfit = (_DEGREES_OF_FREEDOM + 1) / 2 * np.log1p((rates - means) ** 2 / (_DEGREES_OF_FREEDOM * variance))
-    misfit = np.minimum(misfit, _MAX_ROW_LOG_RATIO * row_counts + misfit.min(axis=(1, 2), keepdims=True))
+    misfit = np.minimum(misfit, constants.MAX_ROW_LOG_RATIO * row_counts + misfit.min(axis=(1, 2), keepdims=True))
     totals = np.zeros((len(steps.series), *misfit.shape[1:]), np.float32)
     ranks = np.arange(len(misfit)) - np.searchsorted(steps.cell_steps, steps.cell_steps)
     for rank in range(ranks.max() + 1):  # Several times faster than `np.add.reduceat`.

@@ -28,8 +28,6 @@ from fedbandit.protocol.clock import HOUR_S
 
 _MAX_VIEW_SIZE = 30.0
 """Stores differ, so a store's own reports soon outweigh the chain's curve."""
-_LATE_WAVE_POWER, _MIN_EARLY_SHARE = 1.3, 0.1
-"""An upper limit assumes that the reported share is at least this power of the age over the window, and this share."""
 _STEADY_SIZE = 100.0
 """Above this size, the variation of the share between panels is ignored."""
 
@@ -207,7 +205,7 @@ def _bound_extrapolation(
     series, log_shares, information = series[order], log_shares[order], information[order]
     earlier, needed = information.cumsum() - information, constants.CHECK_INFORMATION / 2
     weights = np.clip(needed - earlier + earlier[np.searchsorted(series, series)], 0, information)
-    least_log_shares = np.clip(_LATE_WAVE_POWER * log_ages[order], np.log(_MIN_EARLY_SHARE), 0.0)
+    least_log_shares = np.clip(constants.LATE_WAVE_POWER * log_ages[order], np.log(constants.MIN_EARLY_SHARE), 0.0)
     errors = -log_shares - np.expm1(log_shares) / np.sqrt(needed), log_shares - least_log_shares
     totals = np.array([sum_by_index(series, weights * each, series_count) for each in errors])
     return np.asarray(totals / (sum_by_index(series, weights, series_count) + 1e-300))

@@ -119,7 +119,7 @@ def fit_level(paths: Paths, counts: Counts, now_s: float, refits_dynamics: bool 
     """Fit the change that is common to all offers. The exposure in `counts` includes the other parts' rates."""
     days = _get_step_days(paths, now_s)
     shocks, (precision, score) = paths.steps.shock_variance.mean(axis=1), linearize_counts(*counts, paths.level)
-    retention = 1 / (1 + constants.LEVEL_NOISE * precision)  # Which stores answer depends on the time of day.
+    retention = 1 / (1 + constants.CELL_VARIANCE / 10 * precision)  # Which stores answer depends on the time of day.
     precision, score = retention * precision, retention * score
     if refits_dynamics:
         drift_per_day = _refit_variance(
@@ -196,7 +196,7 @@ def _fit_segments(paths: Paths, counts: Counts, offer_days: FloatArray, refits_d
                 precision[:, is_used], score[:, is_used], value * days + tails, dynamics.segment_variance
             ),
             dynamics.segment_drift_per_day,
-            constants.STORE_DRIFT_VARIANCE_PER_DAY + dynamics.drift_per_day * constants.STORE_DRIFT_SHARE,
+            constants.STORE_DRIFT_VARIANCE_PER_DAY + dynamics.drift_per_day * constants.STORE.path_step_share,
         )
         dynamics = replace(dynamics, segment_drift_per_day=drift_per_day)
     step_variance = dynamics.segment_drift_per_day * days + tails

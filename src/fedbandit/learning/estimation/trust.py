@@ -23,6 +23,8 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 _MIN_SURPRISE = 13.0
 """The logarithm of about the number of slot IDs in a month, among which faulty stores can choose."""
+MIN_PANEL_DENSITY = 2 * constants.FAULTY_ROW_SHARE
+"""The share of assigned stores that must answer for a slot to count, and twice it for its full weight."""
 DECAY_POWER = 6
 _WAIT_RESOLUTION_S = 1.0
 
@@ -171,14 +173,14 @@ def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_counts: Int
     slots, expected_count = slots[order], draws[order] * store_counts[slots[order]]
     starts = np.flatnonzero(np.diff(slots, prepend=-1))
     rank = np.arange(1, len(slots) + 1) - starts[slots]
-    gain = rank - constants.MIN_PANEL_DENSITY * expected_count
+    gain = rank - MIN_PANEL_DENSITY * expected_count
     size = np.maximum.reduceat(rank * (gain == np.maximum.reduceat(gain, starts)[slots]), starts)
     faulty_count = constants.FAULTY_SHARE * expected_count[starts + size - 1]
     # A Chernoff bound on the log probability that faulty stores alone have so many low draws.
     ratio = np.maximum(size / faulty_count, 1.0)
     is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > _MIN_SURPRISE) | (size > count_faulty_stores(store_counts))
     density = size / (expected_count[starts + size - 1] + 1)
-    slot_weight = is_proven * np.clip(density / constants.MIN_PANEL_DENSITY - 1, 0.0, 1.0)
+    slot_weight = is_proven * np.clip(density / MIN_PANEL_DENSITY - 1, 0.0, 1.0)
     weight = np.empty(len(slots))
     weight[order] = slot_weight[slots] * (rank <= size[slots])
     faulty_count = np.minimum(_bound_count(faulty_count), count_faulty_stores(store_counts))
