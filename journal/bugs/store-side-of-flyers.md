@@ -33,6 +33,11 @@ Building all 8 levels in the refresh was not tried: unused levels would fill the
 
 At 60 offers, a decision with 40 matches took 1.58, 1.66 and 1.63 times one without before, and 1.76, 1.66 and 1.55 after, in alternating runs.
 
+## A burst of outcomes stretched the refresh
+
+Once the refresh ran outside the lock, a loop of `record_outcome` took the GIL after each NumPy call. At 60 offers a refresh then took 13 to 300 ms
+instead of 7 to 11, against a padding of 50 ms. Only checkouts had a limit. Reports now wait after 200 too, outside the lock, so that they block no checkout.
+
 ## Release 0.3.0 called a newer state damaged
 
 `store.sqlite3` still had version 4, so 0.3.0 failed on a payload and reported damage, whose documented recovery discards the state. The version is now 5.

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
 import numpy as np
@@ -11,6 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.learning.store import refresh_job
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.learner import StoreLearner
@@ -123,3 +124,29 @@ def test_client_serves_checkouts_during_a_refresh(tmp_path, cause):
     evidence = decode_state(store.client._decider._learner.dump()).evidence
     expected_count = len(decisions) + 100 * (cause == "checkouts")
     assert evidence[layout.get_cohort_rows(layout.REDEEMED)].sum() == expected_count
+
+
+@pytest.mark.parametrize("kind", ["outcome", "offline decision", "withdrawal"])
+def test_burst_of_reports_waits_for_the_refresh_and_blocks_no_checkout(store, kind):
+    """Through the GIL it would stretch the step beyond its padding, by a time that depends on outcomes."""
+    client, refresh_state, bursts = store.client, RefreshJob._refresh_state, []
+    decision_id = store.serve_customers(100, is_private=True)[0].decision_id
+    send_report = {
+        "outcome": lambda: client.record_outcome(decision_id, True),
+        "offline decision": lambda: client.import_decision(OfflineDecision("t0123456789abcdef", 0, "apple")),
+        "withdrawal": lambda: client.withdraw_checkout(f"c{0:024x}-1"),
+    }[kind]
+
+    def refresh_during_burst(job):
+        burst = terminals.submit(lambda: [send_report() for _ in range(2 * refresh_job.MAX_CONCURRENT_CHECKOUT_COUNT)])
+        bursts.append(wait([burst], timeout=0.3))
+        assert terminals.submit(client.select_offer).result(timeout=10).offer_id
+        refresh_state(job)
+
+    with (
+        mock.patch.object(RefreshJob, "_refresh_state", refresh_during_burst),
+        mock.patch.object(refresh_job, "MAX_WAIT_S", 60.0),
+        ThreadPoolExecutor(2) as terminals,
+    ):
+        store.run_for(2)
+    assert bursts and not any(each.done for each in bursts)

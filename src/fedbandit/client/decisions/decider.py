@@ -34,6 +34,7 @@ from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.client.timeline import Timeline
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.planner import Discard, Seal, SharingStatus, StorePlanner
+from fedbandit.learning.store.refresh_job import RefreshJob
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.limits import NO_MATCH_LEVEL
@@ -71,6 +72,7 @@ class Decider:
         self._lock = threading.RLock()
         """Reentrant for a signal handler, which can run within a call."""
         self._is_closed = False
+        self._refresh_job: RefreshJob | None = None
         self._planner, self._is_masking, self._has_levels = planner, is_masking, False
         self._timeline = timeline
         self._accountant = accountant
@@ -184,6 +186,8 @@ class Decider:
             return decisions
 
     def withdraw_checkout(self, checkout_id: str) -> None:
+        if (job := self._refresh_job) is not None:
+            job.count_report()
         with self._lock:
             if self._is_closed:
                 raise ClosedError
@@ -191,6 +195,8 @@ class Decider:
 
     def record_outcome(self, reference: str, redeemed: bool, time_s: float | None = None) -> OutcomeResult:
         """`reference` is a decision ID or a coupon code, of any store. `time_s` is a terminal's campaign time."""
+        if (job := self._refresh_job) is not None:
+            job.count_report()
         with self._lock:
             if self._is_closed:
                 raise ClosedError
@@ -204,6 +210,8 @@ class Decider:
             return result
 
     def import_decision(self, decision: OfflineDecision, time_s: float | None = None) -> str:
+        if (job := self._refresh_job) is not None:
+            job.count_report()
         with self._lock:
             if self._is_closed:
                 raise ClosedError
@@ -547,9 +555,11 @@ class Decider:
             self._update_offers(campaign_s)
             job = self._learner.start_refresh(campaign_s)
         if job is not None:
+            self._refresh_job = job
             try:
                 job.run()
             finally:
+                self._refresh_job = None if self._refresh_job is job else self._refresh_job
                 with self._lock:
                     self._learner.finish_refresh(job)
 

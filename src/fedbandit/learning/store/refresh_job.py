@@ -44,6 +44,7 @@ class RefreshJob:
     rates: FloatArray = field(default_factory=lambda: np.zeros(0))
     calls: list[Callable[[], None]] = field(default_factory=list)
     _checkout_count: int = 0
+    _report_count: int = 0
     _is_running: bool = False
 
     def run(self) -> None:
@@ -56,9 +57,18 @@ class RefreshJob:
     def count_checkout(self) -> None:
         self._checkout_count += 1
         if not self._checkout_count % MAX_CONCURRENT_CHECKOUT_COUNT:
-            end_s = time.monotonic() + MAX_WAIT_S
-            while self._is_running and time.monotonic() < end_s:
-                time.sleep(0.001)
+            self._wait_for_end()
+
+    def count_report(self) -> None:
+        """Call it without the lock of decisions. The refresh's duration must not show a burst of outcomes."""
+        self._report_count += 1
+        if self._report_count >= MAX_CONCURRENT_CHECKOUT_COUNT:
+            self._wait_for_end()
+
+    def _wait_for_end(self) -> None:
+        end_s = time.monotonic() + MAX_WAIT_S
+        while self._is_running and time.monotonic() < end_s:
+            time.sleep(0.001)
 
     def _refresh_state(self) -> None:
         evidence, times_s, active, priors = self.evidence, np.array([self.now_s]), self.active, self.priors
