@@ -93,6 +93,9 @@ class FaultyTransport:
     def set_spare_urls(self, urls: list[str]) -> None:
         self._transport.set_spare_urls(urls)
 
+    def get_reply_url(self) -> str:
+        return self._transport.get_reply_url()
+
     def get_descriptor(self) -> int:
         return self._transport.get_descriptor()
 

@@ -1,16 +1,24 @@
 """Stores learn URLs from their views, and never depend on them."""
 
+import contextlib
 import random
+import time
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from fedbandit.client.http.transport import HttpsTransport
+from fedbandit.client.offers.view_receiver import ViewReceiver
 from fedbandit.client.sync.failover import MAX_LEARNED_URL_COUNT, Failover, select_learned_urls
+from fedbandit.client.sync.recall_poller import RecallPoller
 from fedbandit.coordinator.operator_changes.changes import SetStoreUrls
+from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import encode_message
 from fedbandit.server.deployment import find_free_ports
-from tests.admin.harness import run_chain, upload_increments, wait_for_sync
-from tests.gateway.harness import open_store_at, run_gateways
+from tests.admin.harness import OFFERS, run_chain, upload_increments, wait_for_sync
+from tests.gateway.harness import create_gateway_client, open_store_at, request_once, run_gateways
+from tests.waiting import wait_until
 
 URLS = [f"https://gateway-{index}.example.com" for index in range(9)]
 STORE_IDS = [f"store-{index}" for index in range(8_000)]
@@ -59,6 +67,23 @@ def test_store_keeps_learned_urls_across_a_restart_and_survives_a_wrong_list(tmp
             upload_increments(store)
 
 
+def test_store_whose_disk_hangs_receives_a_recall_although_its_gateway_refuses(tmp_path):
+    def poll_catalogue():
+        poller.count_blocked_slot(time.monotonic(), urls, receiver, is_budget_exhausted=False)
+        return poller.latest_catalogue
+
+    with run_chain(tmp_path) as chain, run_gateways(chain.deployment) as gateways:
+        client = create_gateway_client(chain.deployment, gateways)
+        chain.run_command("gateways", "remove", "gateway-1")
+        wait_until(lambda: request_once(client, "GET", "/readyz")[0] == 503)
+        chain.run_command("offers", "pause", "bread")
+        config = replace(chain.deployment.store_configs["001"], min_download_interval_s=0)
+        urls, receiver = [gateways.configs[0].url, *config.replica_urls], ViewReceiver(Catalogue(OFFERS), None)
+        with contextlib.closing(RecallPoller(config, HttpsTransport(config))) as poller:
+            offers = wait_until(poll_catalogue).catalogue.offers
+        assert [offer.offer_id for offer in offers if not offer.is_paused] == ["apple"]
+
+
 def test_addresses_must_be_in_a_certificate(tmp_path):
     with run_chain(tmp_path) as chain:
         assert "set-public-names" in chain.run_command("addresses", "set", URLS[0], exit_code=1)
@@ -66,3 +91,29 @@ def test_addresses_must_be_in_a_certificate(tmp_path):
         assert "only the URLs of their store.toml" in chain.run_command("addresses", "list")
         (url,) = chain.admin.config.replica_urls
         assert chain.run_command("addresses", "set", url, url).split() == [url]
+
+
+def test_store_whose_file_is_outdated_survives_wrong_lists_and_restarts(tmp_path):
+    """The replica has moved, so only a learned URL works. It stays until another one has delivered a view."""
+
+    def publish_urls(store, *urls):
+        chain.admin.submit_change(SetStoreUrls(urls))
+        position = chain.admin.get_status().position
+        wait_for_sync(store, lambda status: status.view_version[1] >= position)
+
+    first_port = find_free_ports(7)
+    dead_url, *wrong_urls = (f"https://127.0.0.1:{first_port + index}" for index in range(7))
+    with run_chain(tmp_path) as chain, run_gateways(chain.deployment) as gateways:
+        (replica_url,) = chain.admin.config.replica_urls
+        with chain.open_store("001") as store:
+            upload_increments(store)
+            publish_urls(store, replica_url, *wrong_urls[:2])
+        with open_store_at(chain, "001", dead_url) as store:
+            publish_urls(store, *wrong_urls[:3])
+            publish_urls(store, *wrong_urls[3:])
+        with open_store_at(chain, "001", dead_url) as store:
+            upload_increments(store)
+            publish_urls(store, gateways.configs[0].url)
+            upload_increments(store, 2)
+        with open_store_at(chain, "001", dead_url) as store:
+            assert set(store._engine.store.failover.list_urls()) == {dead_url, gateways.configs[0].url}

@@ -151,8 +151,8 @@ class Engine:
         if (now_s := self._timeline.get_elapsed_s()) >= self._next_persist_s:
             if (poller := self.store.dependencies.recall_poller) is not None:
                 is_exhausted = self.store.is_budget_exhausted()
-                replica_url, receiver = self.store.failover.replica_url, self.store.synchronizer.receiver
-                poller.count_blocked_slot(now_s, replica_url, receiver, is_budget_exhausted=is_exhausted)
+                urls, receiver = self.store.failover.list_urls(), self.store.synchronizer.receiver
+                poller.count_blocked_slot(now_s, urls, receiver, is_budget_exhausted=is_exhausted)
             self._start_slot(now_s)
             self._committer.take_snapshot(now_s)
         self._committer.write_overflow()

@@ -82,6 +82,9 @@ class HedgingTransport(Protocol):
     def set_spare_urls(self, urls: list[str]) -> None:
         """Replace the URLs to which a request that stalls is also sent, in this order."""
 
+    def get_reply_url(self) -> str:
+        """Return the URL from which the last reply came."""
+
 
 @functools.cache
 def create_tls_context(ca_certificate: str) -> ssl.SSLContext:
@@ -102,7 +105,7 @@ class HttpsTransport:
         self._token = config.token
         self._tls_context = create_tls_context(config.ca_certificate)
         self._connection: HttpsConnection | None = None
-        self._requested_url = ""
+        self._requested_url = self._reply_url = ""
         self._substitute_count = 0
         self._last_request: HedgedRequest[HttpsConnection] | None = None
         self._link_times = LinkTimes()
@@ -115,6 +118,9 @@ class HttpsTransport:
 
     def set_spare_urls(self, urls: list[str]) -> None:
         self._hedge_urls = urls
+
+    def get_reply_url(self) -> str:
+        return self._reply_url
 
     def post(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
@@ -204,7 +210,7 @@ class HttpsTransport:
                     request.start_extra_attempt(time.monotonic(), requested_count)
                 if winner := _advance_attempts(request, waits_for_reply=waits_for_reply):
                     request.select_winner(winner, time.monotonic())
-                    self._connection = winner
+                    self._connection, self._reply_url = winner, winner.replica_url
                     return winner
                 _wait_for_connections(request.attempts, request.check_timers(time.monotonic()) - time.monotonic())
 

@@ -24,6 +24,7 @@ class _ViewRecord(msgspec.Struct, frozen=True, array_like=True):
     witness: Witness | None = None
     store_urls: bytes = b""
     profile: StoreProfile = EMPTY_PROFILE
+    source_url: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +66,8 @@ class DecodedView:
     received_model: ReceivedModel
     witness: Witness | None
     store_urls: bytes = b""
+    source_url: str = ""
+    """The URL that delivered it, unless store.toml has that."""
 
     @property
     def tags(self) -> tuple[bytes, bytes, bytes]:
@@ -96,7 +99,9 @@ class LatestCatalogue(msgspec.Struct, frozen=True, array_like=True):
 
 def save_view(view: DecodedView, previous: DecodedView | None, unsaved: Records) -> None:
     """`previous` is the last view that was saved."""
-    record = _ViewRecord(view.version, None, view.confirmed_s, view.witness, view.store_urls, view.profile)
+    record = _ViewRecord(
+        view.version, None, view.confirmed_s, view.witness, view.store_urls, view.profile, view.source_url
+    )
     unsaved.put_section(Section.VIEW, record)
     unsaved.delete_row(Table.SECTIONS, Section.LATEST_CATALOGUE)
     if previous is None or view.received_catalogue is not previous.received_catalogue:
@@ -114,7 +119,9 @@ def load_view(saved: Records) -> DecodedView | None:
         raise ProtocolError("the saved view lacks its catalogue or its model")
     store_id = saved.decode_section(Section.STORE_ID, str) or ""
     sections = ReceivedCatalogue.decode(catalogue, store_id, record.profile), ReceivedModel.decode(estimates)
-    return DecodedView(record.version, record.confirmed_s, *sections, record.witness, record.store_urls)
+    return DecodedView(
+        record.version, record.confirmed_s, *sections, record.witness, record.store_urls, record.source_url
+    )
 
 
 def load_latest_catalogue(

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple, cast
 
 from fedbandit.client.http.transport import (
@@ -113,4 +114,6 @@ class Exchanger:
         self._last_reply_s = None if isinstance(reply, TransportError) else end_s
         if isinstance(reply, LostReplyError):
             self._synchronizer.receiver.record_lost_reply()
+        elif self._hedging_transport is not None and not isinstance(reply, TransportError):
+            request = replace(request, replica_url=self._hedging_transport.get_reply_url())
         return Result(request, end_s, reply)

@@ -1,7 +1,8 @@
 """Which replica to ask, how long to wait for it, and when to try again. Times are in real seconds.
 
-Invariant: the URLs of store.toml stay in the rotation, after at most `MAX_LEARNED_URL_COUNT` others. So a wrong list in
-a view delays a store by a few attempts, and the next view corrects it.
+Invariant: the URL that delivered the last view and those of store.toml stay in the rotation, after at most
+`MAX_LEARNED_URL_COUNT` others. So a wrong list in a view delays a store by a few attempts, even if its store.toml is
+outdated, and the next view corrects it.
 """
 
 import hashlib
@@ -56,17 +57,26 @@ class Failover:
     def replica_url(self) -> str:
         return self._replica_urls[0]
 
+    def list_urls(self) -> list[str]:
+        """In the order of the next attempts."""
+        return list(self._replica_urls)
+
     def list_spare_urls(self) -> list[str]:
         """After a failure, the first hedge goes to the other list, because all of this one may be unreachable."""
         is_learned = self.replica_url in self._learned_urls
         if not self.failure_count:
-            return list(self._replica_urls)
+            return self.list_urls()
         return sorted(self._replica_urls, key=lambda url: (url in self._learned_urls) == is_learned)
 
-    def set_learned_urls(self, urls: Sequence[str]) -> None:
-        if urls != self._learned_urls:
-            self._learned_urls, self._preferred_urls = urls, tuple(dict.fromkeys((*urls, *self._configured_urls)))
-            self._replica_urls, self._substitute_count = list(self._preferred_urls), 0
+    def is_configured(self, url: str) -> bool:
+        return url in self._configured_urls
+
+    def set_learned_urls(self, urls: Sequence[str], source_url: str = "") -> None:
+        """`source_url` delivered `urls`. It is empty for a URL of store.toml."""
+        preferred_urls = tuple(dict.fromkeys(filter(None, (*urls, source_url, *self._configured_urls))))
+        self._learned_urls = urls
+        if preferred_urls != self._preferred_urls:
+            self._preferred_urls, self._replica_urls, self._substitute_count = preferred_urls, list(preferred_urls), 0
 
     @property
     def timeout_s(self) -> float:

@@ -30,7 +30,7 @@ class RecallPoller:
         """No other thread may use `transport`."""
         self._config, self._transport = config, transport
         self._worker = Worker("fedbandit-recalls")
-        self._slot_count = 0
+        self._slot_count = self._failure_count = 0
         self._last_download_s = -math.inf
         self._receiver: ViewReceiver | None = None
         """A copy of the synchronizer's, which continues until that has a reply again."""
@@ -38,11 +38,12 @@ class RecallPoller:
 
     def record_download(self, now_s: float) -> None:
         self._slot_count, self._last_download_s, self._receiver = 0, now_s, None
+        self._failure_count = 0
 
     def count_blocked_slot(
-        self, now_s: float, replica_url: str, receiver: ViewReceiver, *, is_budget_exhausted: bool
+        self, now_s: float, urls: list[str], receiver: ViewReceiver, *, is_budget_exhausted: bool
     ) -> None:
-        """Start a download after `SLOTS_PER_POLL` calls without one."""
+        """Start a download after `SLOTS_PER_POLL` calls without one. Each failure moves to the next of `urls`."""
         self._slot_count += 1
         is_allowed = now_s >= self._last_download_s + self._config.min_download_interval_s
         if self._slot_count >= SLOTS_PER_POLL and is_allowed and not self._worker.is_busy:
@@ -52,20 +53,20 @@ class RecallPoller:
             body = encode_message(
                 messages.ViewRequest(self._config.store_id, known, VERSION, None, is_budget_exhausted)
             )
-            self._worker.submit_call(lambda: self._download_catalogue(replica_url, body, own_receiver))
+            index = self._failure_count % len(urls)
+            self._worker.submit_call(lambda: self._download_catalogue(urls[index:] + urls[:index], body, own_receiver))
 
     def close(self) -> None:
         self._worker.submit_call(self._transport.close)
         self._worker.close()
 
-    def _download_catalogue(self, replica_url: str, body: bytes, receiver: ViewReceiver) -> None:
-        if isinstance(self._transport, HedgingTransport):  # `replica_url` can be a learned one that is wrong.
-            self._transport.set_spare_urls(list(dict.fromkeys((replica_url, *self._config.replica_urls))))
+    def _download_catalogue(self, urls: list[str], body: bytes, receiver: ViewReceiver) -> None:
+        if isinstance(self._transport, HedgingTransport):
+            self._transport.set_spare_urls(urls)
         try:
-            status, reply = self._transport.post(
-                replica_url, messages.VIEW_PATH, body, POLL_TIMEOUT_REAL_S, lambda: None
-            )
+            status, reply = self._transport.post(urls[0], messages.VIEW_PATH, body, POLL_TIMEOUT_REAL_S, lambda: None)
             if status != HTTPStatus.OK:
+                self._failure_count += 1
                 return
             view, latest = decode_message(reply, messages.ViewReply).view, self.latest_catalogue
             if latest is not None and view.version < latest.version:
@@ -73,4 +74,5 @@ class RecallPoller:
             if (allowed := receiver.receive_view(view, 0.0).allowed_catalogue) is not None:
                 self.latest_catalogue = LatestCatalogue(view.version, allowed)
         except (TransportError, ProtocolError):  # The synchronizer's next request reports the fault.
+            self._failure_count += 1
             receiver.record_lost_reply()

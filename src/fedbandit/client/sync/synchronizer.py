@@ -10,7 +10,7 @@ Invariants:
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http import HTTPStatus
 
 from fedbandit.client.budget.accountant import Accountant
@@ -54,6 +54,7 @@ _PATHS = {
 @dataclass(frozen=True, slots=True)
 class Request:
     replica_url: str
+    """Once it has a reply, the URL that answered, which may be that of a hedge."""
     path: str
     body: bytes
     timeout_s: float
@@ -119,7 +120,7 @@ class Synchronizer:
         self._is_grant_unused = False
         self._upload_failure: _UploadFailure | None = None
         if view is not None:
-            failover.set_learned_urls(select_learned_urls(view.store_urls, store_id))
+            failover.set_learned_urls(select_learned_urls(view.store_urls, store_id), view.source_url)
 
     @property
     def next_upload_request_s(self) -> float:
@@ -211,9 +212,11 @@ class Synchronizer:
         failure, sealed = self._upload_failure, self._uploader.current
         return failure if failure and sealed and failure.sequence == sealed.sequence else None
 
-    def _receive_view(self, view: View, confirmed_s: float, *, is_notice: bool = False) -> DecodedView | None:
+    def _receive_view(
+        self, request: Request, view: View, held_s: float = 0.0, *, is_notice: bool = False
+    ) -> DecodedView | None:
         """Call it before anything else that can reject the reply, so that its recalls apply regardless."""
-        decoded_view, allowed = self.receiver.receive_view(view, confirmed_s, is_notice=is_notice)
+        decoded_view, allowed = self.receiver.receive_view(view, request.sent_s + held_s, is_notice=is_notice)
         previous = self.latest_catalogue
         if allowed is not None and (previous is None or view.version >= previous.version):
             self.latest_catalogue = LatestCatalogue(view.version, allowed)
@@ -222,6 +225,8 @@ class Synchronizer:
                 self._unsaved.put_section(Section.LATEST_CATALOGUE, self.latest_catalogue)
         if decoded_view is None:
             self._check_version(view.version)
+        elif not self._failover.is_configured(request.replica_url):
+            return replace(decoded_view, source_url=request.replica_url)
         return decoded_view
 
     def _measure_duration_s(self, request: Request, now_s: float) -> float:
@@ -232,7 +237,7 @@ class Synchronizer:
         self, request: Request, reply: messages.ViewReply, reply_byte_count: int, held_s: float, now_s: float
     ) -> None:
         previous, hold = self.view, request.download_hold
-        view = self._receive_view(reply.view, request.sent_s + held_s, is_notice=reply.ledger is None)
+        view = self._receive_view(request, reply.view, held_s, is_notice=reply.ledger is None)
         if self._upload_failure is not None:
             self._upload_failure.has_download_succeeded = True
         is_early = request.is_heartbeat or (hold is not None and reply.held_s < hold.timeout_s - 1)
@@ -280,7 +285,7 @@ class Synchronizer:
     def _handle_upload_reply(
         self, request: Request, sealed: SealedIncrement, reply: messages.UploadReply, now_s: float
     ) -> None:
-        if (view := self._receive_view(reply.view, request.sent_s)) is None:
+        if (view := self._receive_view(request, reply.view)) is None:
             return
         sealed.check_answer(reply.acknowledgement)
         _check_view_includes(reply.acknowledgement, reply.view, reply.ledger)
@@ -289,7 +294,7 @@ class Synchronizer:
         self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
 
     def _handle_resend_reply(self, request: Request, reply: messages.ResendReply, now_s: float) -> None:
-        if (view := self._receive_view(reply.view, request.sent_s)) is None:
+        if (view := self._receive_view(request, reply.view)) is None:
             return
         acknowledgements = {each.digest: each for each in reply.acknowledgements}
         digests = {*acknowledgements, *reply.superseded_digests}
@@ -362,8 +367,9 @@ class Synchronizer:
         self.latest_catalogue = LatestCatalogue(view.version, decoded_view.catalogue)
         save_view(decoded_view, self.view, self._unsaved)
         self.receiver.accept_view(decoded_view)
-        if self.view is None or decoded_view.store_urls != self.view.store_urls:
-            self._failover.set_learned_urls(select_learned_urls(decoded_view.store_urls, self._store_id))
+        store_urls, source_url = decoded_view.store_urls, decoded_view.source_url
+        if self.view is None or (store_urls, source_url) != (self.view.store_urls, self.view.source_url):
+            self._failover.set_learned_urls(select_learned_urls(store_urls, self._store_id), source_url)
         self.schedule.record_view(byte_count, now_s)
         self._timeline.set_coordinator_time(
             view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number

@@ -88,6 +88,9 @@ class SimulatedLink:
         if self._hedging_transport is not None:
             self._hedging_transport.set_spare_urls(urls)
 
+    def get_reply_url(self) -> str:
+        return "" if self._hedging_transport is None else self._hedging_transport.get_reply_url()
+
     def get_descriptor(self) -> int:
         return self._transport.get_descriptor()
 
