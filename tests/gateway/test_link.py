@@ -173,3 +173,15 @@ def test_core_divides_its_queue_between_the_links(system):
     with open_link(system) as link, open_link(system), open_link(system):
         grant = link.read_until(lambda grant: grant.window.request_count == 600)  # With the real gateway's link.
     assert grant.window.hold_count == 125
+
+
+def test_core_forgets_a_link_as_soon_as_it_closes(system):
+    """Otherwise `status --wait` would take a gateway that has just been restarted for connected."""
+    with open_link(system) as link:
+        with open_link(system) as other:
+            link.read_until(lambda grant: grant.window.request_count == 800)
+            other.connection.shutdown(socket.SHUT_RDWR)
+        link.send_messages(RelayedRequest(RESERVE_PATH, bytes(32), b""))
+        link.read_response()
+        counts = [link.read_until(lambda _: True).window.request_count for _ in range(4)]
+    assert counts[-1] >= 1_200

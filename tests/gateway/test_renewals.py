@@ -124,3 +124,13 @@ def test_store_that_has_lost_its_profile_gets_it_from_the_core(worker):
     worker.hold_downloads(STORE_IDS[:1])
     worker.hold_downloads(STORE_IDS[1:2], profile_tag=b"outdated")
     assert decode_message(worker.responses[STORE_IDS[1]].body, ViewReply).view.profile is not None
+
+
+def test_holds_that_outlast_a_rollback_of_the_log_return_to_the_core_with_their_witnesses(worker):
+    """A gateway keeps its holds while a single replica restarts, possibly with an old disk."""
+    worker.hold_downloads(STORE_IDS)
+    worker.answer_query()
+    worker.core_store_ids.clear()
+    worker.state.settings_revision -= 1
+    worker.answer_query()
+    assert sorted(worker.core_store_ids) == STORE_IDS

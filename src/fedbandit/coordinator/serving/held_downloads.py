@@ -64,7 +64,8 @@ def issue_ticket(state: CoordinatorState, request: StoreRequest) -> Response | N
 
 
 def build_report(state: CoordinatorState, query: HoldQuery, waited_s: float, witness_key: bytes) -> HoldReport:
-    if query.revision.epoch != state.version.epoch:
+    """A `query.revision` ahead of `state` shows a rolled-back log, which the holds' witnesses then prove."""
+    if query.revision.epoch != state.version.epoch or query.revision > get_revision(state):
         return HoldReport(get_revision(state), waited_s, [GroupReport(b"", has_ended=True)] * len(query.groups), None)
     groups = [_report_group(state, _decode_group(state, group), witness_key) for group in query.groups]
     changed_ids = list_changed_store_ids(state, query.revision.settings_revision)

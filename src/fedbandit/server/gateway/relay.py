@@ -122,6 +122,8 @@ class RelayLink(Channel):
         super().connection_lost(exc)
         self._relay.links.discard(self)
         self._is_refused = True
+        if self._check is not None:  # No token has this hash, so the core stops reporting the link as connected.
+            self._relay.core.forward(replace(self._check, token_hash=b""), lambda response: None)
 
     def pause_writing(self) -> None:
         """A gateway that does not read its responses gets no more requests in."""
