@@ -70,12 +70,13 @@ class NextBuild:
             path = directory / "fedbandit" / name
             assert path.read_text().count(old) == 1, (name, old)
             path.write_text(path.read_text().replace(old, new))
-        self._python_command = ("env", f"PYTHONPATH={directory}", sys.executable)
+        self.environment = {"PYTHONPATH": str(directory)}
+        self.python_command = ("env", f"PYTHONPATH={directory}", sys.executable)
 
     def get_command(self, *arguments):
-        return (*self._python_command, "-m", "fedbandit", *map(str, arguments))
+        return (*self.python_command, "-m", "fedbandit", *map(str, arguments))
 
     def rename_offer(self, admin_config_path, offer_id, name):
         """Return the error output, which is empty after a success."""
-        command = (*self._python_command, "-c", _RENAME_PROGRAM, admin_config_path, offer_id, name)
+        command = (*self.python_command, "-c", _RENAME_PROGRAM, admin_config_path, offer_id, name)
         return subprocess.run(command, capture_output=True, text=True, check=False).stderr

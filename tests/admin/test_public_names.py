@@ -1,35 +1,11 @@
 """Stores reach the replicas through a load balancer that has its own address."""
 
-import contextlib
-import select
-import socket
-import socketserver
-import threading
-
 from fedbandit.cli.replica_options import MAX_PUBLIC_NAME_COUNT
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.replication.certificates import read_bundle
 from tests.admin.harness import Chain, run_chain, upload_increments, wait_for_sync
-
-PUBLIC_HOST = "127.0.0.2"
-
-
-@contextlib.contextmanager
-def run_load_balancer(backend_port):
-    class Relay(socketserver.BaseRequestHandler):
-        def handle(self):
-            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", backend_port)) as backend:
-                while data := (source := select.select([self.request, backend], [], [])[0][0]).recv(65_536):
-                    (backend if source is self.request else self.request).sendall(data)
-
-    with socketserver.ThreadingTCPServer((PUBLIC_HOST, 0), Relay) as server:
-        server.daemon_threads = True
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield f"https://{PUBLIC_HOST}:{server.server_address[1]}"
-        finally:
-            server.shutdown()
+from tests.admin.load_balancer import PUBLIC_HOST, LoadBalancer
 
 
 def read_urls(chain, store_id):
@@ -37,7 +13,8 @@ def read_urls(chain, store_id):
 
 
 def test_store_connects_through_a_public_name_and_keeps_its_url(tmp_path):
-    with run_chain(tmp_path) as chain, run_load_balancer(chain.cluster.configs[0].port) as url:
+    with run_chain(tmp_path) as chain, LoadBalancer(chain.cluster.configs) as load_balancer:
+        url = load_balancer.url
         assert "set-public-names" in chain.run_command("stores", "write-configs", "--url", url, exit_code=1)
         chain.run_command("certificates", "set-public-names", PUBLIC_HOST)
         chain.run_command("stores", "write-configs", "--url", f"https://{PUBLIC_HOST}:99999", exit_code=1)

@@ -133,7 +133,9 @@ def start_agent_store(system: System, directory: Path) -> Iterator[System]:
     template, token = system.fleet.stores[0].assignment, secrets.token_hex(16)
     limit = convert_to_nanoepsilon(template.config.privacy.epsilon)
     enrolment = Enrolment(STORE_ID, chain.LOCAL_PRIVACY_SEGMENT, hash_token(token), limit, None)
-    open_session(system, RECOVERY_TIMEOUT_S).apply_change(UpsertStores((enrolment,)))
+    session = open_session(system, RECOVERY_TIMEOUT_S)
+    session.tokens.add_tokens([(STORE_ID, token)], template.config.privacy)
+    session.apply_change(UpsertStores((enrolment,)))
     assignment = AgentAssignment(
         directory, template.history_directory / "terminals", find_free_ports(1), template.load.planted_bug
     )

@@ -47,6 +47,8 @@ class Server:
         self._clock_path.write_bytes(struct.pack("d", 0))
         module = ("-m", "tests.faults.replica_process")
         self._command = [*command_prefix, sys.executable, *module, self._clock_path, *arguments, config_path]
+        self.environment: dict[str, str] = {}
+        """Further variables for the next start."""
         self._core: subprocess.Popen | None = None
         self._stop_count = 0
         self._lock = threading.RLock()
@@ -59,7 +61,8 @@ class Server:
             if not self._stop_count and (self._core is None or self._core.poll() is not None):
                 with self.config_path.with_name("serve.log").open("ab") as log:
                     streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-                    self._core = subprocess.Popen(self._command, cwd=REPOSITORY_DIRECTORY, process_group=0, **streams)
+                    options = {"cwd": REPOSITORY_DIRECTORY, "env": os.environ | self.environment, "process_group": 0}
+                    self._core = subprocess.Popen(self._command, **options, **streams)
 
     def get_pids(self, parts: Part) -> list[int]:
         with self._lock, contextlib.suppress(psutil.NoSuchProcess):
@@ -86,6 +89,14 @@ class Server:
         yield
         with self._lock:
             self._stop_count -= 1
+
+    def terminate(self, timeout_s: float) -> int | None:
+        """Send SIGTERM, and return the exit code, or None after `timeout_s`. The server then starts again."""
+        with self._lock, contextlib.suppress(subprocess.TimeoutExpired):
+            self._core.terminate()
+            return self._core.wait(timeout_s)
+        self.kill_processes()
+        return None
 
     @contextlib.contextmanager
     def pause(self, parts: Part) -> Iterator[None]:
@@ -149,13 +160,11 @@ class Cluster:
     ) -> None:
         """`arguments` precede the configuration file on the command line of `replica_process`."""
         self.network = network
-        self.replicas = [
-            server_class(index, path, network.get_command_prefix(index) if network else [], arguments)
-            for index, path in enumerate(config_paths)
-        ]
+        self.replicas = []
+        self._arguments, self._server_class = arguments, server_class
         self._has_disks = network is not None and server_class is Replica
-        for replica in self.replicas if self._has_disks else []:
-            replica.move_data_to_own_disk()
+        for path in config_paths:
+            self.add_server(path)
         self._is_closed = threading.Event()
         self._restarter = threading.Thread(target=self._restart_replicas, daemon=True)
 
@@ -170,6 +179,16 @@ class Cluster:
             replica.kill_processes()
             if self._has_disks:
                 run_command("umount", "--lazy", replica.data_directory)
+
+    def add_server(self, config_path: Path) -> Server:
+        """It runs on the next host of the network."""
+        index = len(self.replicas)
+        prefix = self.network.get_command_prefix(index) if self.network else []
+        server = self._server_class(index, config_path, prefix, self._arguments)
+        if self._has_disks:
+            server.move_data_to_own_disk()
+        self.replicas = [*self.replicas, server]
+        return server
 
     def _restart_replicas(self) -> None:
         while not self._is_closed.wait(RESTART_INTERVAL_S):

@@ -201,6 +201,13 @@ class GatewayRevoked(_Event):
     url: str
 
 
+class RestartsPlanned(_Event):
+    """From `start_s` until `time_s`, the operator stopped servers one at a time, and no fault was active."""
+
+    start_s: float
+    description: str
+
+
 class AggregatorStarted(_Event):
     memo_key: str
     private_key: bytes
@@ -311,6 +318,7 @@ Event = (
     | OfferChanged
     | OfferPaused
     | GatewayRevoked
+    | RestartsPlanned
     | AggregatorStarted
     | BatchAnswered
     | FaultsHealed

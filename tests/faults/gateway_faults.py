@@ -1,5 +1,6 @@
 """Faults of gateways, and wrong addresses in the stores' views."""
 
+import contextlib
 import functools
 import signal
 import time
@@ -89,6 +90,24 @@ def leave_gateway_with_stale_replica(system, random_source):
     stale, *others = random_source.sample(system.cluster.replicas, len(system.cluster.replicas))
     with _cut_links(system, gateway, others), _cut_links(system, stale, others):
         yield f"{gateway} and {stale}"
+
+
+@contextlib.contextmanager
+def disconnect_site(system, index: int):
+    """Site N has replica N and gateway N. With namespaces, nobody receives a reset."""
+    with contextlib.ExitStack() as stack:
+        for cluster in (system.cluster, system.gateways):
+            if cluster.network:
+                stack.enter_context(cluster.network.drop_packets_of(index))
+            stack.enter_context(cluster.replicas[index].stop())
+        yield
+
+
+@define_gateway_fault(Requirement.REPLICAS, Requirement.PEERS)
+def lose_site(system, random_source):
+    index = random_source.randrange(min(len(system.cluster.replicas), len(system.gateways.replicas)))
+    with disconnect_site(system, index):
+        yield f"{system.cluster.replicas[index]} and {system.gateways.replicas[index]}"
 
 
 @define_gateway_fault(exclusion_group="gateway token")

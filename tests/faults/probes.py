@@ -30,16 +30,16 @@ PROBE_TIMEOUT_S = 2.0
 
 class Probes(abc.ABC):
     def __init__(self, config: StoreConfig | AggregatorLink, history_directory: Path) -> None:
-        self.replica_urls = config.replica_urls
         self._config = config
         self._writer = events.EventWriter(history_directory, time.time(), "probes")
-        self._answered_request_times_s = dict.fromkeys(config.replica_urls, 0.0)
+        self._answered_request_times_s: dict[str, float] = {}
         self._is_closed = threading.Event()
-        self._threads = [threading.Thread(target=self._probe_replica, args=[url]) for url in config.replica_urls]
+        self._threads: list[threading.Thread] = []
+        self._removed_urls: set[str] = set()
 
     def __enter__(self) -> Self:
-        for thread in self._threads:
-            thread.start()
+        for url in self._config.replica_urls:
+            self.add_url(url)
         return self
 
     def __exit__(self, *_) -> None:
@@ -50,9 +50,22 @@ class Probes(abc.ABC):
         for thread in self._threads:
             thread.join()
 
+    @property
+    def replica_urls(self) -> list[str]:
+        return [url for url in list(self._answered_request_times_s) if url not in self._removed_urls]
+
+    def add_url(self, url: str) -> None:
+        self._answered_request_times_s[url] = 0.0
+        self._threads.append(threading.Thread(target=self._probe_replica, args=[url]))
+        self._threads[-1].start()
+
+    def remove_url(self, url: str) -> None:
+        """It is still probed, but no longer expected to answer."""
+        self._removed_urls.add(url)
+
     def find_silent_urls(self, since_s: float) -> list[str]:
         """Return the replicas that have served no request that was sent after `since_s`."""
-        return [url for url, time_s in self._answered_request_times_s.items() if time_s < since_s]
+        return [url for url in self.replica_urls if self._answered_request_times_s[url] < since_s]
 
     def read_readiness(self, replica_url: str) -> str:
         context = ssl.create_default_context(cadata=self._config.ca_certificate)

@@ -82,6 +82,12 @@ class Network:
         ):
             yield
 
+    @contextlib.contextmanager
+    def drop_packets_of(self, index: int) -> Iterator[None]:
+        """Drop all that the host sends. Its own namespace does that, so that no sender gets an error."""
+        with self._add_rule(f"-n {self._get_namespace(index)}", "to all"):
+            yield
+
     def drop_connections(self, source: int, destination: int) -> contextlib.AbstractContextManager:
         """Block the connections that `source` opens to `destination`, and leave those in the other direction."""
         hosts = f"from {self.hosts[source]} to {self.hosts[destination]}"

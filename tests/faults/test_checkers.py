@@ -405,6 +405,13 @@ def stay_unavailable(history):
     history.add_harness_event(events.FaultsHealed(1, 0, ("kill_replica",), ("kill_replica",), None))
 
 
+@corrupt_for("check_planned_restarts_fail_no_upload")
+def fail_every_upload_during_a_planned_restart(history):
+    for exchange in history.exchanges:
+        exchange.returned = exchange.returned and replace(exchange.returned, is_answered=False)
+    history.add_harness_event(events.RestartsPlanned(history.exchanges[-1].sent.time_s, 0, "the upgrade"))
+
+
 @pytest.mark.parametrize(("checker_name", "corrupt_history"), CORRUPTIONS)
 def test_checker_reports_a_broken_promise(recorded_files, checker_name, corrupt_history):
     history = History(recorded_files)

@@ -13,6 +13,7 @@ from tests.faults.checkers import (
     noise,
     outcomes,
     privacy,
+    restarts,
     terminals,
     totals,
     views,
@@ -74,7 +75,7 @@ CHECKERS = {
         changes.check_budget_changes_are_durable,
         delivery.check_errors_carry_a_refusal,
     ),
-    "Recovery": (delivery.check_recovery,),
+    "Recovery": (delivery.check_recovery, restarts.check_planned_restarts_fail_no_upload),
 }
 
 
