@@ -69,3 +69,12 @@ def test_survey_ends_when_shared_decisions_have_cost_more_than_the_chain_saves()
         return estimate_models(np.concatenate([first, later]), chain, None).request.demands[1].panel_probability
 
     assert get_survey_probability(10) > 0.01 and get_survey_probability(300) < 1e-6
+
+
+@pytest.mark.parametrize(("run_length", "store_count", "is_capped"), [(500, 10, True), (10, 60, False)])
+def test_offer_without_eligible_customers_gets_few_runs_once_its_counts_show_that(run_length, store_count, is_capped):
+    chain, rates = describe_chain(5000, 4, START_S + DAY_S), np.tile([0.0, 0.05, 0.05, 0.05], (store_count, 1))
+    table = draw_evidence(chain, rates, START_S, np.random.default_rng(0), run_length)
+    table["noised_count"] -= run_length * (table["offer_number"] == 0)
+    probes = estimate_models(table, chain, None).request.demands[0]
+    assert (probes.weight[0] < 0.1 * probes.weight[1:].mean()) == is_capped

@@ -28,6 +28,8 @@ from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MIN_PERIOD_LIMI
 LAUNCH_DOWNLOAD_INTERVAL_S = 60.0
 """Before any evidence the model does not change, and stores that hold their download get the first one that does."""
 MIN_TRUSTED_ROWS = 1.5
+_STOCK_INFORMATION = (3 / MIN_RESOLVED_SHARE) ** 2
+"""The precision of an eligible share that tells the lowest resolved one from 0."""
 _PRICES = np.append(0.0, np.geomspace(0.02, 200, 40))
 """Of a customer, over the best revenue of a checkout."""
 
@@ -50,13 +52,14 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     rows = fit.prepared.rows
     is_unstocked, stock_probability = _find_unstocked_offers(fit, rows, now_s)
     supply = supply._replace(is_active=supply.is_active * stock_probability)
-    # An unstocked offer's runs are worth something only if the stock has arrived.
-    shares = np.where(is_unstocked, 1.0, np.clip(fit.eligibility.shares, 0.0, 1.0))
+    # An unstocked offer's runs are worth something only if the stock has arrived, and it is then like the others.
+    shares = np.clip(fit.eligibility.shares, 0.0, 1.0)
+    shares[:, is_unstocked] = np.average(shares, axis=1, weights=supply.is_active * ~is_unstocked + 1e-9)[:, None]
     fit = replace(fit, eligibility=fit.eligibility._replace(shares=shares))
     log_rate = fit.paths.log_rate[-1] + fit.cycles.get_log_factors(np.array(now_s), np.arange(len(offers.values)))
     checkouts_per_s = supply.checkouts_per_s * (chain.segment_store_counts + 1e-3)
     summary = summarize_revenue(fit, log_rate, supply.is_active * _get_served_shares(fit, chain), checkouts_per_s)
-    _, sum_cost = split_cost(max(chain.budget_limit, MIN_PERIOD_LIMIT))
+    count_cost, sum_cost = split_cost(max(chain.budget_limit, MIN_PERIOD_LIMIT))
     noise_variance = noise_variance_factor * float(compute_noise_variance(float(sum_cost)))
     yields = _estimate_yields(fit, supply, summary, noise_variance)
 
@@ -81,9 +84,14 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     schedule = rounds.advance_rounds(fit.demand_history.rounds, offers.numbers, now_s, response_s, start_s)
     pending, cost = schedule.pending_counts * runs.information, stakes.decision_cost * runs.length / runs.information
     deficit = weight * value.compute_mean_deficit(fit, summary, stakes, cost, response_s, pending)
+    # The counts of these runs show whether the stock has arrived.
+    check_counts = _STOCK_INFORMATION * float(compute_noise_variance(float(count_cost))) / runs.length**2
+    check_counts = stock_probability * np.maximum(check_counts, panels.MIN_TRUSTED_SIZE)
+    check_information = np.where(is_unstocked, check_counts * runs.information, np.inf)
+    deficit = np.minimum(deficit, check_information)
     if supply.age_s:
         survey, amounts = _plan_survey(fit, supply, stakes, runs, survey_runs, weight, deficit, response_s, budget)
-        probes, history = _plan_probes(fit, supply, runs, schedule, amounts, response_s, survey.slot_exponent)
+        probes, history = _plan_probes(fit, supply, runs, schedule, np.minimum(amounts, check_information), response_s, survey.slot_exponent)
         is_unmeasured = supply.is_active * (np.bincount(rows.offers, rows.trust, len(weight)) < MIN_TRUSTED_ROWS)
         census = panels.plan_census(survey, survey_runs, supply, is_unmeasured, max(now_s - start_s, 0.0), now_s)
         survey = census if census is not None and budget.can_pay(census, supply.store_count) else survey
@@ -215,5 +223,6 @@ def _find_unstocked_offers(fit: Fit, rows: Rows, now_s: float) -> tuple[BoolArra
     np.maximum.at(last_s, rows.offers, rows.times_s)
     np.maximum.at(weights, rows.offers, fit.availability.weights)
     probability = np.minimum((now_s - last_s) / np.minimum(now_s - first_s, DAY_S), 1.0)
-    is_unstocked = (weights < MIN_RESOLVED_SHARE) & np.isfinite(last_s)
+    information = np.bincount(rows.offers, rows.trust * rows.decisions**2 / rows.count_variance, count)
+    is_unstocked = (weights < MIN_RESOLVED_SHARE) & (information > _STOCK_INFORMATION)
     return is_unstocked, np.where(is_unstocked, probability, 1.0)
