@@ -7,6 +7,7 @@ import pytest
 
 from fedbandit.learning import constants
 from fedbandit.learning.demand import rounds
+from fedbandit.learning.demand.request import find_unstocked_offers
 from fedbandit.learning.demand.revenue import summarize_revenue
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view.demand import get_round_slot_id
@@ -71,10 +72,19 @@ def test_survey_ends_when_shared_decisions_have_cost_more_than_the_chain_saves()
     assert get_survey_probability(10) > 0.01 and get_survey_probability(300) < 1e-6
 
 
-@pytest.mark.parametrize(("run_length", "store_count", "is_capped"), [(500, 10, True), (10, 60, False)])
-def test_offer_without_eligible_customers_gets_few_runs_once_its_counts_show_that(run_length, store_count, is_capped):
-    chain, rates = describe_chain(5000, 4, START_S + DAY_S), np.tile([0.0, 0.05, 0.05, 0.05], (store_count, 1))
+@pytest.mark.parametrize(("run_length", "is_unstocked"), [(500, True), (10, False)])
+def test_offer_without_eligible_customers_is_unstocked_only_once_its_counts_are_precise(run_length, is_unstocked):
+    chain, rates = describe_chain(300, 4, START_S + DAY_S), np.tile([0.0, 0.05, 0.05, 0.05], (300, 1))
     table = draw_evidence(chain, rates, START_S, np.random.default_rng(0), run_length)
     table["noised_count"] -= run_length * (table["offer_number"] == 0)
+    fit = estimate_models(table, chain, None).fit
+    assert find_unstocked_offers(fit, fit.prepared.rows, chain.now_s)[0].tolist() == [is_unstocked, False, False, False]
+
+
+def test_unstocked_offer_gets_only_the_runs_that_show_whether_its_stock_has_arrived():
+    chain, rates = describe_chain(300, 4, START_S + DAY_S), np.tile([0.0, 0.002, 0.002, 0.002], (300, 1))
+    table = draw_evidence(chain, rates, START_S, np.random.default_rng(0), 2000)
+    table["noised_count"] -= 2000 * (table["offer_number"] == 0)
     probes = estimate_models(table, chain, None).request.demands[0]
-    assert (probes.weight[0] < 0.1 * probes.weight[1:].mean()) == is_capped
+    run_count = 300 * probes.panel_probability * probes.slot_run_count * probes.weight[0] / probes.weight.sum()
+    assert 0 < run_count < 12

@@ -70,8 +70,8 @@ def plan_anchors(
         # A store without keys has one increment, so the anchors get few of those.
         final_share = max(constants.FINAL_LAUNCH_SHARE / 4, _MIN_FINAL_COUNT / supply.store_count)
         final_probability = min(probability, final_share, 2**slot_exponent / supply.budget_s + final_share / 4)
-        if final_share > constants.FINAL_LAUNCH_SHARE / 4 and supply.is_keyless:  # The census comes first.
-            final_probability *= supply.can_spend_keyless(4 * _MIN_FINAL_COUNT)
+        if supply.is_keyless:  # The census comes first.
+            final_probability *= supply.can_spend_keyless(2 * _MIN_FINAL_COUNT)
         weights = run_counts / (run_counts.max() + 1e-300)
         return Demand(probability, final_probability, slot_exponent, run_count, plan_s, weights, length, wait_s)
 
@@ -83,8 +83,8 @@ def plan_anchors(
     exponent = np.clip(math.log2(window_s.min(where=run_counts > 0, initial=MAX_WAIT_S)) + 1, *_WINDOW_SLOT_EXPONENTS)
     window_panel = create_demand(run_counts, window_s, int(exponent), _MAX_RUN_COUNT)
 
-    # A rung needs several stores, so a chain of a few can afford only every other one.
-    exponents = _LADDER_EXPONENTS if supply.store_count > constants.MIN_PANEL_SIZE else _LADDER_EXPONENTS[1::2]
+    # A rung needs several stores, so a small chain can afford only every other one.
+    exponents = _LADDER_EXPONENTS if supply.store_count > constants.SMALL_CHAIN_SIZE / 2 else _LADDER_EXPONENTS[1::2]
     rung = min(bisect.bisect_left(exponents, math.log2(2 * supply.age_s + 1)), len(exponents) - 1)
     # Each wait has its own length of slots, and so one new panel.
     exponent, slot_exponent = exponents[rung], MAX_SLOT_EXPONENT - (len(exponents) - 1 - rung)

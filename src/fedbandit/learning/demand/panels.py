@@ -79,7 +79,8 @@ def _create_demand(
     affordable_share = spending_s / max(supply.budget_s, spending_s)
     affordable_share += constants.FINAL_LAUNCH_SHARE * slot_s / (supply.age_s + slot_s)
     final_probability = float(min(final_share, affordable_share, 1.0))
-    if supply.is_keyless and final_probability * supply.keyless_store_count < MIN_TRUSTED_SIZE:
+    final_count = final_probability * supply.keyless_store_count
+    if supply.is_keyless and (final_count < MIN_TRUSTED_SIZE or not supply.can_spend_keyless(final_count)):
         final_probability = 0.0
     return Demand(
         panel_probability=float(min(probability, compute_available_share(slot_s, supply.age_s))),
@@ -130,12 +131,11 @@ def plan_census(
     return replace(
         survey,
         panel_probability=probability,
-        final_probability=probability * supply.can_spend_keyless(MIN_TRUSTED_SIZE),
+        final_probability=probability * supply.can_spend_keyless(0),
         slot_exponent=LAUNCH_SLOT_EXPONENT,
         slot_run_count=min(int(np.count_nonzero(is_unmeasured)), constants.SURVEY_RUN_COUNT),
         plan_duration_s=max(runs.plan_duration_s, MAX_KEYLESS_SPAN_S / 2),
         weight=is_unmeasured,
-        # A store without keys has only this increment.
-        run_length=runs.length / (1.0 if supply.is_keyless else constants.RUN_LENGTH_RATIO**2),
+        run_length=runs.length / constants.RUN_LENGTH_RATIO**2,
         round_start_s=now_s - age_s % max(DAY_S, 2 * runs.cycle_s),
     )

@@ -8,14 +8,17 @@ a constant (Lai and Robbins, 1985), for n redemptions per offer and the variance
 testing for rises. With the chain's means, the part of V that is left is the spread between stores and the means' error.
 """
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.demand.panels import MIN_TRUSTED_SIZE
 from fedbandit.learning.demand.revenue import RevenueSummary
 from fedbandit.learning.demand.supply import Supply
+from fedbandit.learning.demand.value import compute_chain_weight
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.view.demand import Demand
@@ -37,18 +40,27 @@ class Budget(NamedTuple):
         """Multiplies a request. It falls to 0 over the budget's second half."""
         return float(np.clip(2 - 2 * self.spent / self.total, 0.0, 1.0))
 
-    def can_pay(self, demand: Demand, store_count: int) -> bool:
-        """Return whether one slot of `demand` fits into what is left."""
+    def compute_affordable_share(self, demand: Demand, store_count: int) -> float:
+        """Return the share of one slot of `demand` that fits into what is left."""
         run_cost = np.average(demand.run_length * self.decision_cost, weights=demand.weight + 1e-12)
-        return bool(
-            self.spent + demand.panel_probability * store_count * demand.slot_run_count * run_cost <= self.total
-        )
+        cost = demand.panel_probability * store_count * demand.slot_run_count * run_cost
+        return float(np.clip((self.total - self.spent) / (cost + 1e-30), 0.0, 1.0))
+
+    def allows_census(self, census: Demand, store_count: int) -> bool:
+        """A member loses about as much as by its own exploration, so a small share of the stores is always allowed."""
+        is_small_share = constants.FREE_REGRET_SHARE * store_count >= MIN_TRUSTED_SIZE
+        return is_small_share or self.compute_affordable_share(census, store_count) == 1
+
+    def limit_demand(self, demand: Demand, store_count: int) -> Demand:
+        """A small chain's panels are large shares of it, and would overspend before their rows arrive."""
+        share = max(self.compute_affordable_share(demand, store_count) ** 2, compute_chain_weight(store_count))
+        return replace(demand, panel_probability=share * demand.panel_probability)
 
 
 def compute_budget(
-    fit: Fit, rows: Rows, supply: Supply, summary: RevenueSummary, now_s: float, response_s: float
+    fit: Fit, rows: Rows, supply: Supply, summary: RevenueSummary, now_s: float, free_s: float
 ) -> Budget:
-    """A decision within `response_s` of its offer's start is free: a store alone would explore that offer too."""
+    """A decision within `free_s` of its offer's start is free: a store alone would explore that offer too."""
     log_rate = np.log(summary.average_segments(summary.revenue) / fit.offers.values)
     error = float(np.median(fit.structure.spread)) + fit.paths.dynamics.segment_variance
     error += supply.compute_mean(fit.paths.offer_variance)
@@ -58,8 +70,10 @@ def compute_budget(
     variance = error + _compute_variance(log_rate + np.log(fit.offers.values), supply)
     total = supply.store_count * _predict_regret_alone(fit, supply, summary, variance, now_s)
     total *= constants.FREE_REGRET_SHARE + constants.SAVED_REGRET_SHARE * saved_share
-    cost = summary.average_segments(summary.regret)
-    free_end_s = np.maximum(fit.offers.prior.start_s, now_s - supply.age_s) + response_s
+    # A small chain may miss how its stores differ, so it adds half of the best revenue to each regret.
+    doubt = (1 - compute_chain_weight(supply.store_count)) / 2
+    cost = summary.average_segments(summary.regret + doubt * fit.eligibility.shares * summary.best_revenue)
+    free_end_s = np.maximum(fit.offers.prior.start_s, now_s - supply.age_s) + free_s
     is_charged = rows.times_s > free_end_s[rows.offers]
     return Budget(total + 1e-30, float((is_charged * rows.trust * rows.decisions) @ cost[rows.offers]), cost)
 

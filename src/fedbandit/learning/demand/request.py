@@ -50,7 +50,7 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     assert fit.prepared is not None
     supply, offers, now_s = describe_supply(fit, fit.prepared, chain), fit.offers, chain.now_s
     rows = fit.prepared.rows
-    is_unstocked, stock_probability = _find_unstocked_offers(fit, rows, now_s)
+    is_unstocked, stock_probability = find_unstocked_offers(fit, rows, now_s)
     supply = supply._replace(is_active=supply.is_active * stock_probability)
     # An unstocked offer's runs are worth something only if the stock has arrived, and it is then like the others.
     shares = np.clip(fit.eligibility.shares, 0.0, 1.0)
@@ -76,9 +76,9 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     survey_runs = design.create_runs(fit, supply, yields, constants.RUN_LENGTH_RATIO, plan_s, MAX_PLAN_S, wait_s)
 
     response_s = runs.cycle_s + download_interval_s
-    budget = regret_budget.compute_budget(fit, rows, supply, summary, now_s, response_s)
-    # A large chain can check that its probes pay, so the budget ends only those of a small one.
     chain_weight = value.compute_chain_weight(chain.store_count)
+    budget = regret_budget.compute_budget(fit, rows, supply, summary, now_s, chain_weight * response_s)
+    # A large chain can check that its probes pay, so the budget ends only those of a small one.
     weight = chain_weight * max(budget.scale, chain_weight) * supply.is_active
     start_s = float(offers.prior.start_s.max(where=supply.is_active > 0, initial=0.0))
     schedule = rounds.advance_rounds(fit.demand_history.rounds, offers.numbers, now_s, response_s, start_s)
@@ -91,10 +91,14 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     deficit = np.minimum(deficit, check_information)
     if supply.age_s:
         survey, amounts = _plan_survey(fit, supply, stakes, runs, survey_runs, weight, deficit, response_s, budget)
-        probes, history = _plan_probes(fit, supply, runs, schedule, np.minimum(amounts, check_information), response_s, survey.slot_exponent)
+        probes, history = _plan_probes(
+            fit, supply, runs, schedule, np.minimum(amounts, check_information), response_s, survey.slot_exponent
+        )
         is_unmeasured = supply.is_active * (np.bincount(rows.offers, rows.trust, len(weight)) < MIN_TRUSTED_ROWS)
+        probes, survey = (budget.limit_demand(each, chain.store_count) for each in (probes, survey))
         census = panels.plan_census(survey, survey_runs, supply, is_unmeasured, max(now_s - start_s, 0.0), now_s)
-        survey = census if census is not None and budget.can_pay(census, supply.store_count) else survey
+        if census is not None and budget.allows_census(census, chain.store_count):
+            survey = census
     else:
         immediate_share = supply.compute_mean(fit.delays.predict_shares(np.array(MIN_DEADLINE_S)))
         probes = panels.plan_launch(supply, yields, immediate_share, anchors.compute_waiting_share(chain.store_count))
@@ -210,7 +214,7 @@ def _plan_probes(
     return probes, DemandHistory((probes.slot_exponent, survey_exponent), new_rounds)
 
 
-def _find_unstocked_offers(fit: Fit, rows: Rows, now_s: float) -> tuple[BoolArray, FloatArray]:
+def find_unstocked_offers(fit: Fit, rows: Rows, now_s: float) -> tuple[BoolArray, FloatArray]:
     """Return a mask of the offers whose rows show no eligible customer, and the probability that each has some now.
 
     It grows with the age of the offer's newest row, and is 1 at the age of its first row, or after a day.

@@ -22,7 +22,8 @@ from fedbandit.protocol.clock import DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
 KEYLESS_CHECKOUT_SHARE = 0.3
 CUSTOMER_LIFETIME_S = 700 * DAY_S
-_DEPLETION_POWER = 3
+_DEPLETION_POWER, _MIN_UNSPENT_POWER = 3, 4
+"""The unspent share of the checkouts is about that of the customers to the first power. The second leaves slack."""
 OPEN_CAMPAIGN_S = 182 * DAY_S
 """The time for which customers are kept if the campaign has no end."""
 
@@ -37,7 +38,7 @@ class Supply(NamedTuple):
         decision_allowance: The shared decisions that the chain may still ask for until new offers start.
         keyless_spent_share: The share of the stores that have used their keyless budget.
         is_keyless: Whether nearly all shared decisions so far had no key.
-        keyless_pace: The share of the stores that may have used their keyless budget on small panels by now.
+        keyless_pace: The share of the stores that may have used their keyless budget by now, in a small chain.
         min_unspent_share: The share of a store's keyed checkouts that should still be unspent.
         budget_s: The time that the keyless budgets must last.
         customer_budget_s: The time that the customers must last.
@@ -70,8 +71,10 @@ class Supply(NamedTuple):
     def keyless_store_count(self) -> float:
         return self.store_count * (1 - self.keyless_spent_share)
 
-    def can_spend_keyless(self, store_count: int) -> bool:
-        return self.keyless_spent_share + store_count / 2 / self.store_count <= self.keyless_pace
+    def can_spend_keyless(self, store_count: float) -> bool:
+        """In a small chain each panel takes a large share of the stores, so their total must keep to the pace."""
+        is_large = self.store_count > 2 * constants.SMALL_CHAIN_SIZE
+        return is_large or self.keyless_spent_share + store_count / self.store_count <= self.keyless_pace
 
     def compute_mean(self, values: FloatArray) -> float:
         return float(np.average(values, weights=self.is_active + 1e-9))
@@ -110,7 +113,7 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
         keyless_spent_share=keyless_spent_share,
         is_keyless=bool(age_s and 1 - prepared.table["keyless_share"].mean() < constants.MIN_UNSPENT_SHARE),
         keyless_pace=math.sqrt(max(elapsed_s, DAY_S) / (elapsed_s + customer_budget_s + 1)),
-        min_unspent_share=(1 - min(allowed_share, 1.0)) ** (_DEPLETION_POWER + 1),
+        min_unspent_share=(1 - min(allowed_share, 1.0)) ** _MIN_UNSPENT_POWER,
         budget_s=budget_s if budget_s < np.inf else max(age_s, constants.STORE.max_horizon_s),
         customer_budget_s=customer_budget_s,
         next_start_s=next_start_s,
