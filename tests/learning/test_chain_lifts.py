@@ -91,3 +91,18 @@ def test_shared_decisions_are_priced_against_matched_private_ones():
     arguments = np.log(RATES)[None], np.ones((1, len(RATES))), np.ones(1)
     regrets = [summarize_revenue(fit, *arguments).regret[0, 0] for fit in (matched, plain)]
     assert regrets[0] > 2 * regrets[1]
+
+
+def test_faulty_stores_cannot_invent_a_panel_by_searching_the_slots_of_two_months():
+    """For each demand and panel size, they answer the slot in which their draws are lowest."""
+    keys, tables = CHAIN.store_keys[: STORE_COUNT // 100], []
+    for index in range(1, lottery.MAX_DEMAND_COUNT):
+        (last_id,) = lottery.get_slot_ids(keys[:1], START_S, lottery.MIN_SLOT_EXPONENT, index)
+        slot_ids = last_id - np.arange(0, int(2 * 60 * DAY_S), 2**lottery.MIN_SLOT_EXPONENT)
+        draws = np.sort(lottery.draw_panel_numbers(keys, slot_ids[:, None]))
+        for slot_id in np.unique(slot_ids[draws.argmin(axis=0)]):
+            rows = MEAN_ROWS[MEAN_ROWS["store_index"] < len(keys)]
+            rows["slot_id"], rows["time_s"] = slot_id, START_S - (last_id - slot_id) / 2
+            tables.append(rows)
+    fit = estimate_models(np.concatenate(tables), CHAIN, None).fit
+    assert not len(fit.prepared.rows.trust) and not len(fit.prepared_levels.rows.trust)

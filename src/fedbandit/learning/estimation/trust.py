@@ -21,8 +21,8 @@ from fedbandit.learning.view import demand as lottery
 from fedbandit.protocol.catalogue import compute_segment_shares
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
-_MIN_SURPRISE = 13.0
-"""The logarithm of about the number of slot IDs in a month, among which faulty stores can choose."""
+_FALSE_PANEL_INTERVAL_S = 1000 * 365 * DAY_S
+"""Faulty stores can search all slot IDs. Those of one length hold a panel of them about once in this time."""
 MIN_PANEL_DENSITY = 2 * constants.FAULTY_ROW_SHARE
 """The share of assigned stores that must answer for a slot to count, and twice it for its full weight."""
 DECAY_POWER = 6
@@ -129,7 +129,7 @@ def _weigh_assigned_rows(
     members, member_rows = number_groups(slots, rows["store_index"])
     member_slots, keys = slots[member_rows], chain.store_keys[rows["store_index"]]
     draws = lottery.draw_panel_numbers(keys[member_rows], slot_ids[member_slots])
-    member_weight, faulty_share = _weigh_panel_members(member_slots, draws, store_counts)
+    member_weight, faulty_share = _weigh_panel_members(slot_ids, member_slots, draws, store_counts)
 
     runs, _ = number_groups(members, offers)
     weight = 1 / np.bincount(runs)[runs]
@@ -163,7 +163,9 @@ def _weigh_assigned_rows(
     return trust, np.clip(rows["time_s"], first_s, np.maximum(earlier_s, last_s - HOUR_S / 2))
 
 
-def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_counts: IntArray) -> tuple[FloatArray, FloatArray]:
+def _weigh_panel_members(
+    slot_ids: IntArray, slots: IndexArray, draws: FloatArray, store_counts: IntArray
+) -> tuple[FloatArray, FloatArray]:
     """Return each member's weight, and the share of each slot's panel that may be faulty.
 
     The density is the share of the stores up to a draw that answered. The panel ends where it falls below
@@ -178,7 +180,9 @@ def _weigh_panel_members(slots: IndexArray, draws: FloatArray, store_counts: Int
     faulty_count = constants.FAULTY_SHARE * expected_count[starts + size - 1]
     # A Chernoff bound on the log probability that faulty stores alone have so many low draws.
     ratio = np.maximum(size / faulty_count, 1.0)
-    is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > _MIN_SURPRISE) | (size > count_faulty_stores(store_counts))
+    # The lowest set bit of a slot's ID is its length in seconds.
+    min_surprise = np.log(lottery.MAX_DEMAND_COUNT * _FALSE_PANEL_INTERVAL_S / (slot_ids & -slot_ids))
+    is_proven = (size * (np.log(ratio) - 1 + 1 / ratio) > min_surprise) | (size > count_faulty_stores(store_counts))
     density = size / (expected_count[starts + size - 1] + 1)
     slot_weight = is_proven * np.clip(density / MIN_PANEL_DENSITY - 1, 0.0, 1.0)
     weight = np.empty(len(slots))
