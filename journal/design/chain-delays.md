@@ -12,18 +12,20 @@ was not set, if one offer was slow or became slow, under nightly imports, after 
 on, and F(a) has the variance F(1 − F)/(c + 1). A view gives each offer's mean curve and c. The chain sees only noised
 sums at one age per row, and fits F in four steps (`estimation/delay*.py`):
 
-1. **Cells.** Rows are pooled by offer, period (at most 10, longer towards the past) and octave of age, with outliers clipped.
+1. **Cells.** Rows are pooled by offer, period and age, with outliers clipped. Periods are whole days whose rows double towards
+   the past, and three of a few hours. Age bins are octaves, and half of that near the window.
 2. **A hidden Markov chain** over periods, whose state is a rate (32 points) and a curve from a fixed set. It is solved
-   exactly, first for each class and then for each offer, which has its class's curve with probability 0.9. A fall in
+   exactly, first for each class and then for each offer, which has its class's curve with a prior probability of 0.9. A fall in
    open rows can thus be a new curve. The set includes curves beyond the window, with 7% of the prior.
 3. **A Gaussian process** fits the deviation from the median curve. It is 0 where the curve is 1.
 4. **The size c** is fitted to the variation between panels. It bounds a panel's information, so batches count little.
 
 The walks of `paths.py` then take the shares as known. If an offer's exposure changes by over a third, they restart. The
 delays never read the walks, so they do not depend on a warm start. An interval adds what the unknown curve adds to the chain's own
-limits. Its lower limit assumes no redemptions beyond those that the longest waits have shown.
+limits. It uses the share of offers with an own curve that all offers show. Its limits also hold for any redemptions
+after the longest waits, from none to a later wave (`_bound_extrapolation`).
 
-Up to 90 ended offers stay in the fit. They carry the curve, the level, the spreads and the prior of new offers.
+Up to 90 ended or retired offers stay in the fit. They carry the curve, the level, the spreads and the prior of new offers.
 Two panels of `demand/anchors.py` supply the long waits.
 
 **The model's format stays 6.** The new fields are optional trailing elements, and the decoder of 0.3.0 was run on such a
@@ -52,8 +54,7 @@ that were also used in development. The test uses two others, and passes on the 
 | A delay of a week (K238) | 0.92 | 0.97-1.42 | 3.7 | 1.00 | 0.97-1.07 | 2.1 |
 | Nightly imports (K239) | 1.00 | 0.90-1.00 | 6.5 | 0.98 | 0.91-1.30 | 2.0 |
 
-The two scenarios for K324 are reconstructions from its description. They do not reproduce its misses on 0.3.0, whose
-intervals were merely wide, so K324 is not proven fixed.
+[The independent check](estimator-check.md) has later figures, further scenarios, and the reproduction of K324.
 
 K228 (a stock-out after a launch's first runs) needed no delay model. A change of availability is now likely between two
 panels and not between two rows of one, and rows below the peak weigh by the cube of their ratio. The mean rate in its test rose from 0.67 to 0.78 of
@@ -74,25 +75,10 @@ the truth by the first change, and passed 0.8 by the second. The cube was chosen
 | A class may stop being redeemed in any period | Zeros before a nightly import meant that, with an upper limit of 0.32 | Only in periods with closed rows |
 | Offers without redemptions in the prior of the others | They lowered the rates of offers without evidence to a third. Leaving them out made their own fit alternate between 0.0001 and 0.012 | Their own wide prior, and damped steps |
 
-## Costs and open problems
+## Open problems
 
-- The estimator is larger, not smaller: five modules replace two. Their priors have about 25 hand-set numbers outside `constants.py`.
-- `benchmarks.estimator_time`, twice each in turn on a loaded machine: warm 0.63 s against 0.53 s, at most 2.3 s against 1.7 s, cold 4.7 s against 4.1 s.
-- After four closed days the class can look batched. In three of five further seeds the interval was still over ten times wide five days later, though it covered. The test marks that as an expected failure.
-- Until an offer has closed rows, its upper limit is often several times its rate. With a window of four weeks that is its whole life.
-- Partly late redemptions beyond the window are outside the interval until the ladder has waited for them.
-- Before closed rows exist, a rate under nightly imports can be 30% off. The tests of the worst moment passed and failed
-  by small margins during development, so they may fail after an unrelated change of the demand.
+- Five modules replace two, and their grids and curve families have about 30 hand-set numbers outside `constants.py`.
 - A row has no duration, so a long plan with a short wait looks older than its last decisions are.
-
-## Next steps
-
-1. **Retired offers.** `rows.find_context_offers` needs an ended offer's catalogue entry. If an import retires last week's
-   offers, their delays are lost, and only the campaign's age and traffic carry over. Pass their values and windows in `ChainDescription`.
-2. **K230.** Stores still upload before any redemption can arrive: under a third of them, as before. Add the public
-   `min_delay_s` to `Offer`, give curves that are faster the prior 0 in `Curves.compute_priors`, and use it as the least wait in `_plan_launch` and the ladder.
-3. Reproduce K324 with real store processes, on 0.3.0 and here.
-4. Replace `availability.py` (a quarter of the fit's time with thin traffic) by a third state of the same Markov chain, when caps arrive.
-5. K225 and K229 are untouched. Both are in `trust.py`: give new rows without a slot no weight, and keep each slot's number of rows in the settings.
-6. Remove the aliases `Prior.epoch_start_s` and `MAX_EPOCH_COUNT`, and rename their uses in `learning/store`.
-7. `summarize_past_rates` returns the walks' mean over a span, without that span's cycle.
+- The chain cannot know that stores were closed. A store could leave its closed days out of the wait that it reports.
+- `summarize_past_rates` returns the walks' mean over a span, without that span's cycle.
+- When caps arrive, availability could become a third state of the same Markov chain.

@@ -139,6 +139,32 @@ directly on the same seeds, because one seed per generation is too noisy to keep
 | launch-day, 60, 56 seeds | `1e12641` | The search's two | 0.999 ± 0.012, 1.020 ± 0.013 | |
 | Random chains 2 to 15 with 2,000 stores | Before the probes for niches | The search's two | 0.96 ± 0.04 | 0.97 ± 0.03, 0.95 ± 0.05 |
 
+## Exceptions that many stores claim
+
+Rows had no weight if `time correct` had moved them before their slots, or if a pilot's rows were resent after the rollout.
+Both exceptions now hold if more stores claim them than can be faulty (`find_time_claims`), which needs no new state.
+
+Accepting any slot with twice as many members as can be faulty failed. Phases split a panel over two slots, and faulty stores
+that had not yet connected could join the pilot's slot. For a pilot from before 0.3.0 nothing records who was connected.
+
+## Niches, again
+
+A store's floor of the mean outlier probability on every offer was added for K321 without this benchmark. With it, `niche` cost
+1.41 ± 0.04 on launch-day. Replays of recorded views to 200 or 400 stores, each with a noise of up to 10%, relative to that floor:
+
+| Published | Chain 7012 | 16 | 3 | 10 | False niches in 2% of the stores, launch-day |
+|---|---|---|---|---|---|
+| The limit, and the floor | 1 | 1 | 1 | 1 | 1.58 |
+| The limit alone | 1.72 | 0.89 | 1.14 | 0.99 | 1.20 |
+| No limit | 1.45 | 0.85 | 1.15 | 0.99 | 1.26 |
+| No limit, at most 0.001 | 1.92 | 0.96 | 1.28 | 0.96 | 1.16 |
+| No limit, at most 0.003, and a floor of 0.0002 | 1.36 | 0.83 | 1.11 | 0.95 | 1.25 |
+| **The limit, ended by a niche that is too large to be faulty, which also brings the floor** | 0.96 | 1.02 | 1.09 | | 1.23 |
+
+A test's cost grows only with the logarithm of the probability, so smaller probabilities buy little. The threshold for "too large",
+odds of 5%, was chosen on chain 7012, whose largest niche fills 5% of the rows. In closed loop `niche` now costs 1.10 ± 0.02 on
+launch-day and 1.13 ± 0.11 on similar-stores, over six seeds. One seed there had 1.81.
+
 ## What remains
 
 - The miss on similar-stores. The known remedies cost honest chains 10% to 19%.
