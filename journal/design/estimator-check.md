@@ -23,7 +23,27 @@ They did on the rewrite, as above, where an expected failure about the interval'
 
 Half-upgraded fleets, months of rotation, cold fits, and exponential, uniform and changing delays had a coverage of at least 0.93.
 
-TABLE
+Six seeds of each scenario, which were also used in development, at commit 9da5b46. The width is the last upper limit over the lower one.
+
+| Scenario | Coverage | Worst seed | Last rate over the truth | Median width |
+|---|---|---|---|---|
+| `immediate` | 1.00 | 1.00 | 0.94-1.03 | 1.4 |
+| `immediate-in-a-long-window` | 1.00 | 0.99 | 0.94-1.19 | 1.5 |
+| `no-window-150-s` | 0.98 | 0.89 | 0.83-1.05 | 1.6 |
+| `no-window-a-fifth-at-once` | 0.97 | 0.92 | 0.87-0.99 | 1.4 |
+| `no-window-one-day` | 0.99 | 0.96 | 0.91-1.07 | 1.7 |
+| `closed-days` | 1.00 | 1.00 | 0.87-1.11 | 2.0 |
+| `weekly-rotation` | 1.00 | 1.00 | 0.94-1.01 | 2.0 |
+| `weekly-rotation-of-day-stores` | 1.00 | 0.98 | 0.85-1.09 | 1.7 |
+| `almost-no-redemptions` | 0.98 | 0.91 | 0.87-1.19 | 2.2 |
+| `one-slow-offer` | 1.00 | 1.00 | 0.96-1.04 | 1.4 |
+| `three-slow-offers` | 0.98 | 0.94 | 0.94-1.01 | 1.4 |
+| `one-partly-late-offer` | 1.00 | 1.00 | 0.97-1.03 | 1.5 |
+| `one-offer-becomes-slow` | 1.00 | 1.00 | 0.97-1.06 | 1.2 |
+| `delay-of-a-week` | 1.00 | 1.00 | 0.94-1.13 | 2.0 |
+| `window-of-the-median-delay` | 1.00 | 0.99 | 0.73-1.01 | 1.9 |
+| `weekly-visits` | 0.99 | 0.96 | 0.86-1.15 | 3.2 |
+| `nightly-imports` | 1.00 | 1.00 | 0.96-1.06 | 1.6 |
 
 ## Less noise for nothing
 
@@ -57,6 +77,7 @@ On fixed rows the larger, correct variances raised `hard` by 3% to 9%, because s
 | Batch sizes from the previous period's curve, with exceptional days | No gain on 16 seeds |
 | A variance of 0.06 for the misfit of open cells | Robust, but a tenth wider in the logarithm than 0.03 |
 | Quadrature for the offers' variance | 0.30 for 0.50, against 0.40 for the Gaussian evidence with the larger exposure |
+| A prior that favours small outlier probabilities | 0.99 ± 0.01 of the regret in 14 replays |
 | The true spread for a small chain of unrelated stores (K231) | 1.21 times the regret of `local-only`, against 1.19. The shared decisions alone give 1.12 |
 
 ## Open problems

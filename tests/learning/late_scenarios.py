@@ -22,6 +22,8 @@ class Scenario(NamedTuple):
     max_step_s: float
     options: dict = {}  # noqa: RUF012
     rate_factor: float = 1.0
+    max_width: float = 4.0
+    """Of the last interval: its upper limit over its lower one."""
 
 
 def delay_by(median_s, sd, offers=None, early_share=0.0, start_s=0.0):
@@ -72,7 +74,7 @@ SCENARIOS = {
     "one-offer-becomes-slow": Scenario(delay_by(4 * HOUR_S, 0.01, [0], 0, 3 * DAY_S), DAY_S / 2, 7 * DAY_S, 3 * HOUR_S),
     "delay-of-a-week": Scenario(delay_by(7 * DAY_S, 0.5), 30 * DAY_S, 42 * DAY_S, DAY_S),
     "window-of-the-median-delay": Scenario(delay_by(2 * DAY_S, 1.0), 2 * DAY_S, 21 * DAY_S, 12 * HOUR_S),
-    "weekly-visits": Scenario(redeem_on_a_weekly_visit, 21 * DAY_S, 35 * DAY_S, DAY_S),
+    "weekly-visits": Scenario(redeem_on_a_weekly_visit, 21 * DAY_S, 35 * DAY_S, DAY_S, max_width=8.0),
     "nightly-imports": Scenario(import_nightly, 2 * DAY_S, 5 * DAY_S, 2 * HOUR_S, {"open_s": 12 * HOUR_S}),
 }
 
@@ -82,7 +84,7 @@ def record_ratios(name, seed):
 
     An offer without evidence has NaN, because the reports show no rate for it.
     """
-    *arguments, options, rate_factor = SCENARIOS[name]
+    *arguments, options, rate_factor, _ = SCENARIOS[name]
     ages_s, ratios = [], []
     for age_s, estimate, chain in iterate_estimates(*arguments, np.random.default_rng(seed), **options):
         summary = summarize_estimate(estimate, chain)

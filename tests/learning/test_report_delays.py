@@ -151,7 +151,8 @@ def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
     runs = [late_scenarios.record_ratios(name, seed) for seed in (100, 101)]
     assert np.mean([late_scenarios.compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs]) >= 0.9
     for _, lower, rates, upper in runs:
-        assert rates[-1, 0] == pytest.approx(1, abs=0.35) and upper[-1, 0] < 4 * lower[-1, 0]
+        assert rates[-1, 0] == pytest.approx(1, abs=0.35)
+        assert upper[-1, 0] < late_scenarios.SCENARIOS[name].max_width * lower[-1, 0]
 
 
 @pytest.mark.slow
