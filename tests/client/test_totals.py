@@ -28,7 +28,7 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.spreadsheets.readers import CsvOptions
-from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, Store, create_config
+from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, SnapshotClient, Store, create_config
 from tests.client.test_event_journal import write_journal
 
 HEADER = "store_id,date,offer_id,prints,redemptions\n"
@@ -203,6 +203,26 @@ def test_exports_from_before_and_after_the_loss_of_a_state_are_added(store, tmp_
         print_coupons(store, 2)
         store.client.close()
     assert_bill([before, export_totals(store, tmp_path / "after.csv")], 15)
+
+
+def test_rollback_of_a_machine_counts_the_longer_history_and_takes_a_redemption_again(coordinator, tmp_path):
+    """A stated limit."""
+    store = Store(coordinator, tmp_path / "state", client_class=SnapshotClient)
+    code = store.client.select_offer(["apple"]).coupon_code
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "snapshot")
+    store.start_client()
+    store.client.record_outcome(code, True)
+    print_coupons(store, 5)
+    before = export_totals(store, tmp_path / "before.csv")
+    store.client.close()
+    shutil.rmtree(store.directory)
+    shutil.copytree(tmp_path / "snapshot", store.directory)
+    store.start_client()
+    print_coupons(store, 2)
+    store.skip_time(DAY_S)
+    store.client.record_outcome(code, True)
+    assert run_totals(before, export_totals(store, tmp_path / "after.csv"), "--by=offer_id")[1] == ["apple", "6", "7"]
 
 
 def test_copy_of_an_export_counts_once_or_is_refused_after_a_spreadsheet_has_changed_it(store, tmp_path):

@@ -4,6 +4,7 @@ Invariant: each series of a store's day counts once, by its latest revision, how
 """
 
 import csv
+import functools
 import hashlib
 import io
 import re
@@ -78,6 +79,7 @@ def read_file_rows(path: Path, options: CsvOptions) -> list[TotalsRow]:
     times = TimeParser((row.cells.get("date", "") for row in table.rows), options.date_order, UTC)
     line_numbers: dict[object, int] = {}
 
+    @functools.cache
     def parse_count(text: str) -> int:
         if not (count := amounts.parse_amount(remove_grouping(text))).is_integer() or abs(count) > MAX_COUNT:
             raise ValueError(f"is not a whole number of at most {MAX_COUNT:g}")
@@ -85,9 +87,11 @@ def read_file_rows(path: Path, options: CsvOptions) -> list[TotalsRow]:
             raise ValueError("was rounded by the spreadsheet program; format the column as a number")
         return int(count)
 
+    @functools.cache
     def parse_day(text: str) -> date:
         return datetime.fromtimestamp(times.parse_start_s(text), UTC).date()
 
+    @functools.cache
     def parse_id(text: str) -> str:
         return parse_identifier(unescape_formula(text))
 
