@@ -1,5 +1,7 @@
 # One demand for immediate and late redemptions
 
+[demand-rounds.md](demand-rounds.md) and [regret-budget.md](regret-budget.md) continue this entry, and have the present figures.
+
 ## The problem
 
 With a 4-day delay and 1,000 checkouts a day, release 0.3.0 lost 23.5% of the value on `hard`, and a fixed rule in place of
@@ -82,21 +84,3 @@ single steps are mostly unresolved, and few changes were measured alone.
 - **Doubling every unconfirmed wait** saved increments at a launch, but held through the first week of `hard`: 19.5% against 16.6% on four coarse seeds.
 - **The hard minimum over the grid** jumped by half when 1% of the stores were faulty. It is now a soft one.
 - **60 s between downloads while rows were too few for an age** made the simulated launch 1.7 times worse. It now applies only before any trusted row.
-
-## Next steps
-
-1. **Count the evidence in flight.** The demand is a rate, and asks again for what waiting stores will deliver.
-   `ONSET_SHARE` only scales that down. Leaders get hundreds of runs, and the fixed rule does as well with less. Keep the requested
-   information by offer and due time in `Fit`, and subtract it in `Stakes.compute_deficit`. Then try the knowledge gradient of
-   `simulation/learners/centralized/probes.py` in place of the margin density.
-2. **Price evidence against what a store loses alone** (K226, `four-types`, and the anchors of `small-chains`). Where stores are busy and differ widely, shared decisions
-   alone lose as much as `local-only`. Scale `Stakes.loss_rate` and `jump_loss_rate` by the share of the variance between offers that is the chain's.
-3. **Niches** (K321). `structure._limit_niches` publishes one niche of four on chain 7012. Measure a posterior mean without that
-   limit against `python -m benchmarks.faulty_stores`, which has not been rerun since the anchors exist.
-4. **Measure the customers.** Five days' checkouts and 30% without a key are the simulator's assumptions, so the simulator
-   flatters the allowance. A store knows its share of unspent keys, which is public: add it to the increment.
-5. **Match levels.** A run that names one level is eligibility for that level. Append `level_columns` to `_WireModel` with the lifts and, by demand,
-   the levels' probabilities. Draw a run's level with a new salt of `view/demand.py`, so that `trust.py` can recompute it, and no row needs a column. Stores of
-   0.3.0 ignore the field, so tag those slots like the anchors', from bit 50.
-6. Pooled noise and charging one counted redemption were not tried.
-7. The target of 60 constants is further away: `constants.py` lost one and gained six.

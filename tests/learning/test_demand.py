@@ -9,6 +9,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.demand import rounds
 from fedbandit.learning.demand.request import find_unstocked_offers
 from fedbandit.learning.demand.revenue import summarize_revenue
+from fedbandit.learning.demand.supply import describe_supply
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view.demand import get_round_slot_id
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -88,3 +89,12 @@ def test_unstocked_offer_gets_only_the_runs_that_show_whether_its_stock_has_arri
     probes = estimate_models(table, chain, None).request.demands[0]
     run_count = 300 * probes.panel_probability * probes.slot_run_count * probes.weight[0] / probes.weight.sum()
     assert 0 < run_count < 12
+
+
+def test_rows_of_one_store_do_not_make_a_chain_keyless():
+    table, chain = draw_panel_evidence(np.full(4, 0.1), np.random.default_rng(0), 300, 100, 4, 60, 0.2)
+    flood = np.repeat(table[:1], 20 * len(table))
+    table["keyless_share"], flood["keyless_share"], flood["slot_id"] = 0.3, 1.0, 1
+    fit = estimate_models(np.concatenate([table, flood]), chain, None).fit
+    supply = describe_supply(fit, fit.prepared, chain)
+    assert supply.age_s and not supply.is_keyless

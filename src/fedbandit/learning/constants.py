@@ -78,9 +78,7 @@ OFFER_DRAW_SLACK = 4.0  # How much more often than the panel's mean a store may 
 UNASSIGNED_ROW_COUNT = 10.0  # The unassigned rows per offer and hour that count, if every store sends them.
 
 # The value of evidence.
-PRECISION_VALUE = 1.3  # Scales the regret that an error of a mean or of a loading causes.
 SELF_LEARNING_COUNT = 17.0  # Over the spread, the redemptions after which a store has learned much by itself.
-MONITORING_VALUE = 1.0  # The regret that an undetected jump causes, over the best revenue.
 ROUND_VALUE = 0.3  # Scales the regret of waiting for one more round of evidence.
 CHECK_INFORMATION = 35.0  # What it takes to confirm or rule out a jump or a niche.
 MIN_COST_SHARE = 0.15  # A shared decision's least regret, over the best revenue.

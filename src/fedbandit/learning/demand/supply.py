@@ -111,7 +111,7 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
         age_s=age_s,
         decision_allowance=max(allowed_share - spent_share, 0.0) * customer_count * store_count,
         keyless_spent_share=keyless_spent_share,
-        is_keyless=bool(age_s and 1 - prepared.table["keyless_share"].mean() < constants.MIN_UNSPENT_SHARE),
+        is_keyless=bool(age_s and _measure_keyed_share(prepared.table) < constants.MIN_UNSPENT_SHARE),
         keyless_pace=math.sqrt(max(elapsed_s, DAY_S) / (elapsed_s + customer_budget_s + 1)),
         min_unspent_share=(1 - min(allowed_share, 1.0)) ** _MIN_UNSPENT_POWER,
         budget_s=budget_s if budget_s < np.inf else max(age_s, constants.STORE.max_horizon_s),
@@ -128,6 +128,12 @@ def _count_spent_budgets(table: EvidenceTable, period_start_s: float) -> tuple[F
     is_used = (table["time_s"] >= period_start_s) & (table["store_index"] >= 0)
     stores, counts, shares = (table[name][is_used] for name in ("store_index", "decision_count", "keyless_share"))
     return np.bincount(stores, counts * (1 - shares)).astype(float), int(np.count_nonzero(np.bincount(stores, shares)))
+
+
+def _measure_keyed_share(table: EvidenceTable) -> float:
+    """Return the mean over stores, because a faulty one can send most of the rows."""
+    stores = np.unique(table["store_index"], return_inverse=True)[1]
+    return float(1 - np.mean(np.bincount(stores, table["keyless_share"]) / np.bincount(stores)))
 
 
 def _measure_stores(prepared: PreparedTable, chain: ChainDescription) -> tuple[float, float]:

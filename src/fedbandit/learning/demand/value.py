@@ -50,9 +50,7 @@ class Stakes(NamedTuple):
 
     def compute_target(self, cost: FloatArray, latency_s: FloatArray | float) -> FloatArray:
         """Return the information at which one more unit just pays its `cost`."""
-        return np.asarray(
-            np.sqrt(constants.PRECISION_VALUE * self.loss_rate * self.compute_horizon_s(latency_s) / cost)
-        )
+        return np.asarray(np.sqrt(self.loss_rate * self.compute_horizon_s(latency_s) / cost))
 
     def compute_deficit(self, cost: FloatArray, variance: FloatArray, latency_s: FloatArray | float) -> FloatArray:
         """Return the information for one round. It shows which offers still compete, but the stores wait for it."""
@@ -156,7 +154,7 @@ def compute_check_rates(
     fit: Fit, loss_rate: FloatArray, remaining_s: FloatArray, response_s: float
 ) -> tuple[FloatArray, FloatArray]:
     """The time until a jump is noticed is inverse to the rate of checks, so the best rate is a square root."""
-    monitoring_rate = np.sqrt(constants.MONITORING_VALUE * loss_rate * fit.paths.dynamics.jump_hazard_per_day / DAY_S)
+    monitoring_rate = np.sqrt(loss_rate * fit.paths.dynamics.jump_hazard_per_day / DAY_S)
     # A check pays only if enough time is left to use its result.
     monitoring_rate *= np.clip(monitoring_rate * remaining_s / constants.CHECK_INFORMATION, 0, 1) ** 2
     probability = fit.paths.steps.jump_probability

@@ -28,6 +28,7 @@ MAX_RUN_LENGTH = 20_000
 MAX_WAIT_S = 35 * 86_400.0
 MIN_SLOT_EXPONENT = 4
 MAX_SLOT_EXPONENT = 22
+_MAX_PUBLICATION_DELAY_S = 900.0
 _PHASE_SALT, _PANEL_SALT, _WAIT_SALT, _FIRST_OFFER_SALT = range(4)
 
 
@@ -62,7 +63,8 @@ class Demand:
     def is_open(self, time_s: float) -> bool:
         """Return whether a plan may start at `time_s`. A round expires before its rows would be outside its slot."""
         age_s = 0.0 if self.round_start_s is None else time_s - self.round_start_s
-        return bool(self.panel_probability or self.final_probability) and 0 <= age_s < 3 * 2**self.slot_exponent
+        max_age_s: float = 3 * 2**self.slot_exponent + _MAX_PUBLICATION_DELAY_S
+        return bool(self.panel_probability or self.final_probability) and 0 <= age_s < max_age_s
 
     def get_next_draw_s(self, store_keys: KeyArray, time_s: float) -> FloatArray:
         """Return the time after `time_s` at which each store's next slot starts."""

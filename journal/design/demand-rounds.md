@@ -1,0 +1,76 @@
+# Probes in rounds
+
+## The problem
+
+The demand of [late-demand.md](late-demand.md) lost 18.7% on `hard`, and did not beat a fixed rule. `experiments/loss_decomposition.py`
+splits that loss. These are coarse runs, in which stores serve the view's best offer: `hard`, seeds 1 to 10, in percent of the value.
+
+| Shared decisions | Stores differ from their segment | The best offer has no row yet | The estimate is wrong | Total |
+|---|---|---|---|---|
+| 5.1 | 1.8 | 4.7 | 5.4 | 17.0 |
+
+- **The stores' own exploration nets about nothing.** Seeds 1 and 2 lost 17.0% with real stores, and 17.4% without.
+- **The estimator was not the limit.** An exact posterior with the true delays and the true prior lost 12.3% on the same rows, and the product's view 11.9%.
+- **The schedule was.** `experiments/ideal_chain.py` has that exact estimator and two fixed rounds per week, and loses 13.1% ± 0.5 on 40 seeds.
+  With one round it loses 2 points more. Run lengths of 250 to 700 and waits of 1.1 to 1.8 days are all within 0.3 points.
+
+Traces of single runs showed three failures of control, and none of the value of evidence:
+
+1. **A rate is no batch.** A panel was drawn per slot of three days, with a phase per store. After the first panel, a request arrived as a
+   trickle over the next 60 hours, and the demand kept asking for what was already in flight.
+2. **A wrong first guess was final.** Nine noisy rows suggested immediate redemptions, so 70% of the stores made runs of 105 decisions.
+   The wait then grew to 86 hours, because no store sealed and so nothing contradicted it. The first useful view came after 74 hours.
+3. **Runs crossed the night** for a few more decisions, and the wait started after those.
+
+## The design
+
+| Part | Rule |
+|---|---|
+| Round (`demand/rounds.py`) | One slot for all stores, so the panel probability is an amount. A closed store joins when it opens. Stores of 0.3.0 ignore the field, and answer at the same mean rate |
+| In flight | The runs that earlier rounds asked for, times the share of the waits that is still open. A new leader forgets them, and asks for at most one round too many |
+| Plan | At most 0.8 days. The seal follows the mean time of the decisions. A run continues if a newer view more than doubles its length and still draws the store |
+| Wait | At most a day, or 1.3 times the campaign's age. A third of the stores then seal in time to correct it |
+| Margin (`demand/revenue.py`) | The density of a tie with the best other offer that the customer is eligible for, on a grid. It replaces one threshold for all offers |
+| Unstocked offers | Only once the counts are precise, and then only the runs that show an arrival |
+| Customers | The view has a lowest share of unspent keys, which each store checks itself. No upload changes |
+
+## What each change gained
+
+Coarse runs of `hard`, seeds 1 to 10. The error of a total is about 0.6, so the last column uses the loss that the exact posterior expects.
+
+| Variant | Value lost | Shared plus expected loss |
+|---|---|---|
+| Before | 17.0 | 14.0 |
+| Rounds, plans and waits together | 15.9 | 12.7 |
+| + waits times 0.65 | 16.2 | 12.3 |
+| + the margin on a grid | 15.1 | 12.4 |
+
+- Rounds alone, against steady slots, had 0.91 ± 0.12 of the regret on 11 immediate runs, and 1.00 ± 0.01 on the launch.
+- The margin took `eligibility` seed 1 from 7.3% to 6.2%, and rounds to 5.7%.
+- On `weekly`, 70% of all runs went to offers without any eligible customer, since each counted as an unknown offer that may have been stocked. A cap of four
+  runs then starved offers with a share of 12% and short runs, which looked unstocked too: 11.6% on `eligibility` seed 1, and 4.9% with the precision rule.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Waits times 0.7 | 1.00 ± 0.03 on 18 runs, and worse coverage with a delay of a week |
+| Valuing a run at the rate that would make its offer the best | 1.04 on `hard`, 1.19 on `weekly`, 1.21 on `thin` |
+| Twice the variance of unmeasured offers | 1.24, 1.13, 1.25 |
+| The value of precision times 0.4; panels of up to 90% | 0.97 ± 0.05; 0.99 ± 0.04. So that scale and the monitoring's are gone |
+| A third of the customers' price | 1.02 ± 0.03 |
+| Eight times the value of monitoring, without a budget | 0.99 ± 0.06 on seven late chains, from 0.75 to 1.18 |
+| 0.4 of the survey | 0.92 ± 0.05 on six standard runs, and 1.25 ± 0.11 on three chains |
+| Five changes of the launch: shorter first runs, faster growth, larger panels, more and less value | 1.02 to 1.03, each ± 0.05 |
+| A rung of the ladder at six days | No better coverage: it delays the rung of 12 days |
+
+A knowledge gradient was not built. The margin is its derivative for precise means, and the idealized chain leaves about one point to gain on `hard`.
+
+## Open
+
+- **`weekly`.** The idealized chain loses 12% if it knows who is eligible, and 15% if it spreads its runs evenly. The product loses about 21%.
+  Its rows have little weight until their counts are significant, and late rounds spend customers on offers that are about to end.
+- **A launch with late redemptions** waits 1.5 hours for 24 stores before its first round, which is about 0.3 points on `hard`.
+- **K230.** A sixth of a keyless chain still uploads before a fixed delay of ten hours ends. Only a public `min_delay_s` of an offer can tell that from
+  immediate redemptions in a long window. With it, the launch should be a full round at once, or setting it would double the first latency.
+- A row's time is the middle of its span, and not the mean time that the seal follows.
