@@ -52,7 +52,7 @@ def record_case(case, path):
             if len(members := indexes[stores][indexes[stores] >= 0]):
                 events.append((members, encode_model(dataclasses.replace(model, demands=()))))
 
-        def run_shared_decisions(self, step, stores, offers, counts, rate_factors=1.0, keyless_shares=None):
+        def run_shared_decisions(self, step, stores, offers, counts, rate_factors=1.0, *context):
             is_sampled = indexes[stores] >= 0
             events.append((indexes[stores][is_sampled], offers[is_sampled], counts[is_sampled]))
             shown, redeemed = step.serve_offers(stores, offers, counts, rate_factors)

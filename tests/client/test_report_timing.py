@@ -28,7 +28,7 @@ def test_store_serves_its_best_offer_in_the_last_week(tmp_path, name, seed):
     assert run_store(case, tmp_path)[-7:].mean() > 0.93 * RATES[0] * case.checkouts_per_day
 
 
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=pytest.mark.xfail(raises=AssertionError)), 9])
+@pytest.mark.parametrize("seed", [0, 1, 2, 9])
 @pytest.mark.slow
 def test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays(tmp_path, seed):
     rates, factors = np.append(np.linspace(0.02, 0.05, 59), 0.09), (0.5,) * 120 + (2.5,) * 48

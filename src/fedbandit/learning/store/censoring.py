@@ -109,7 +109,9 @@ def record_arrivals(schedule: FloatArray, elapsed_s: FloatArray, retention: Tabl
     return layout.to_column(batch_size)
 
 
-def compute_weights(predicted: Table, batch_size: Table, delays: Delays, parameters: StoreParameters) -> Table:
+def compute_weights(
+    redeemed: Table, predicted: Table, batch_size: Table, delays: Delays, parameters: StoreParameters
+) -> Table:
     """Return each cohort's Poisson variance over its whole variance. It is 1 once all of its reports have arrived.
 
     `predicted` includes the reported share, whose variance counts. So does the `batch_size` in which reports arrive.
@@ -121,5 +123,7 @@ def compute_weights(predicted: Table, batch_size: Table, delays: Delays, paramet
     outstanding = (predicted * (1.0 / delays.shares - 1.0)).sum(axis=(0, 2))[:, None]
     batch_size = batch_size * np.minimum(parameters.batch_scale * batch_size / (outstanding + 1.0), 1.0)
     batch_variance = batch_size * (1.0 - delays.shares) * predicted / (sum_offers(predicted) + TINY)
-    weights: Table = 1.0 / (1.0 + predicted * variance + batch_variance)
+    # An excess of reports may be a batch that has arrived whole. Then the variance is that of a larger mean.
+    excess = np.maximum(redeemed - 2.0 * (predicted + 1.0), 0.0) * (1.0 / delays.shares - 1.0)
+    weights: Table = 1.0 / (1.0 + excess + predicted * variance + batch_variance)
     return weights

@@ -13,16 +13,16 @@ class StoreParameters(NamedTuple):
     bonus_scale: float = 0.84  # Of its z-score.
     horizon_scale: float = 0.6  # Of the horizon in that z-score.
     drift_horizon_scale: float = 0.5  # The drift, over the posterior's variance, that ends the horizon.
-    test_scale: float = 0.08  # The inverse of the expected redemptions that a test of a rise or a fall costs.
-    return_scale: float = 2.5  # Multiplies the gain from testing whether an episode has ended.
-    rival_scale: float = 60.0  # The same for a test of the rival whose outcomes are late, and which must start early.
+    test_scale: float = 0.065  # The inverse of the expected redemptions that a test of a rise or a fall costs.
+    return_scale: float = 2.0  # Multiplies the gain from testing whether an episode has ended.
+    rival_scale: float = 100.0  # The same for a test of the rival whose outcomes are late, and which must start early.
     probe_scale: float = 0.23  # The log odds that one awaited redemption takes from that test.
     outage_rise_s: float = 2500.0  # A rise's probability in a long outage times its duration. Local events cut links.
     # Delays.
     offer_delay_size: float = 10.0  # The reports that a window class's delays stand for in one of its offers.
     reported_share_size: float = 30.0  # The size c of `view.delay` before an offer's own reports.
     delay_memory_factor: float = 5.0  # The time constant of a report's weight, in mean delays.
-    batch_scale: float = 0.08  # The variance that regular batches cause, over that of random ones.
+    batch_scale: float = 0.16  # The variance that regular batches cause, over that of random ones.
     # An offer's changes.
     excess_drift_per_day: float = 0.004  # The scale of a store's drift beyond the view's.
     filter_variance: float = 0.3  # The least variance of a usual rate's prior, so that a wrong view is no episode.
@@ -39,7 +39,7 @@ class StoreParameters(NamedTuple):
     straddle_scale: float = 0.3  # The variance between the offers' levels in the cohort of a jump, over its square.
     outlier_square: float = 6.0  # Of a residual that counts half, in standard deviations.
     rival_weight: float = 1.5  # Of a branch's log distinctness and of its falls, when the rival is chosen.
-    change_penalty: float = 3.0  # Multiplies the cost of merging two cohorts across a change.
+    change_penalty: float = 6.0  # Multiplies the cost of merging two cohorts across a change.
     # Trust in the view.
     misfit_probability: float = 0.005  # w, if the view is right.
     partly_wrong_share: float = 0.15  # w, if it is partly wrong.

@@ -101,6 +101,7 @@ def compute_rival_odds(posterior: Posterior, pending: Table, parameters: StorePa
     awaited = dot_offers(pending * (1.0 - is_leader), posterior.best_ratio * posterior.unit)
     scores = awaited * (np.log(np.minimum(fall, history.held_shares[LAST]) + TINY) - 1.0) * parameters.probe_scale
     odds = parameters.rival_scale * dot_offers(is_leader, history.rival_odds) * compute_odds(scores)
+    odds *= 1.0 - history.held_shares[LAST]
     shares = (standing / (standing.max(axis=1, keepdims=True) + TINY)) ** _FOLLOWER_EXPONENT
     rival_odds: Table = odds * shares * np.maximum(standing - fall, 0.0) / (standing + TINY)
     return rival_odds

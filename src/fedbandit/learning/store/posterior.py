@@ -25,6 +25,7 @@ PENDING_LIFETIME_S = HOUR_S
 _MIN_VARIANCE = 1e-5
 _MIN_EXPOSURE_PER_REDEMPTION = 0.1  # A redemption's decision may have been counted in another cohort.
 _MAX_DRIFT_OPEN_SHARE = 0.03
+_PRESENT_LEVEL_EXPONENT = 8
 _MIN_DELAY_MEMORY_S = 12 * HOUR_S
 _OPEN_MEAN_DELAY_COUNT = 4.0  # Reports may also arrive after a window that is too short.
 
@@ -106,7 +107,7 @@ class _Refresher:
         expected *= self._delays.shares
         pooled = pool_cohorts(redeemed, expected)
         batch_size = censoring.record_arrivals(self._schedule, self.elapsed_s, self.report_retention[:, 0])
-        weights = censoring.compute_weights(expected * pooled, batch_size, self._delays, parameters)
+        weights = censoring.compute_weights(redeemed, expected * pooled, batch_size, self._delays, parameters)
         self._counted_shares = self._delays.shares * weights
         rate = (redeemed.sum(axis=0) + self._prior_rate) / (expected.sum(axis=0) / self._prior_rate + 1.0)
         weights /= np.maximum(1.0 - rate, constants.STORE.min_dispersion)
@@ -151,7 +152,13 @@ class _Refresher:
     def infer_rates(self, redeemed: Table, expected: Table, history: History) -> point_masses.Posterior:
         values = self._offers.values
         usual = fit_usual_rates(history, self._view, values, self._parameters)
-        unit = self._prior_rate * (history.levels[LAST] / history.held_shares[LAST])
+        # A cohort's level is the present one as far as its reports have arrived, because a batch looks like a rise.
+        shares = dot_offers(self._exposure, self._counted_shares) / (sum_offers(self._exposure) + TINY)
+        retained = np.cumprod(1.0 - shares[:0:-1] ** _PRESENT_LEVEL_EXPONENT, axis=0)[::-1]
+        levels = history.levels / history.held_shares
+        unit = self._prior_rate * (
+            (np.diff(retained, axis=0, prepend=0.0, append=1.0) * levels).sum(axis=0).astype(np.float32)
+        )
         rate = np.where(history.episode_odds > 1.0, history.episode_rate, usual.rate) * unit
         rate = clip_values(rate, layout.MIN_RATE, layout.MAX_RATE)
         best_rate = (rate * values).max(axis=1, keepdims=True) / values
