@@ -58,7 +58,8 @@ class Beam:
         interval_days, is_served = dynamics.interval_s * (1 / DAY_S), sum_offers(expected) > 0.0
         self._onset = -np.expm1(interval_days * -parameters.episode_hazard_per_day)
         self._rise_odds = interval_days * parameters.level_rise_hazard_per_day + TINY
-        late_hazard_per_day = dynamics.is_open * np.float32(parameters.late_hazard_per_day)
+        # The longer reports have been missing, the less likely they are to be held up.
+        late_hazard_per_day = dynamics.open_shares**3 * parameters.late_hazard_per_day
         self._fall_odds = (interval_days * (parameters.level_fall_hazard_per_day + late_hazard_per_day))[:-1] + TINY
         self._fall_odds += dynamics.discounts + (is_served & (is_served.cumsum(axis=0) == 1)) * np.float32(initial)
 

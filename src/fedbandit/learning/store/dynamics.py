@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedbandit.learning.arrays import BoolArray
 from fedbandit.learning.store.likelihood import TINY
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import Table
@@ -20,7 +19,7 @@ class Dynamics(NamedTuple):
         interval_s: Since the previous cohort, by store.
         variance: Of an offer's drift in that interval.
         level_variance: Of the level's drift in that interval.
-        is_open: Whether reports may still arrive.
+        open_shares: The share that is left of the time in which reports may arrive.
         discounts: The share of the cohort's evidence that the uncertainty of the reported shares has removed.
         straddle_shares: The share of an offer's decisions that can lie in one interval between refreshes.
         usual_variance: Of a usual rate before any evidence.
@@ -32,7 +31,7 @@ class Dynamics(NamedTuple):
     interval_s: Table
     variance: Table
     level_variance: Table
-    is_open: BoolArray
+    open_shares: Table
     discounts: Table
     straddle_shares: Table
     usual_variance: Table

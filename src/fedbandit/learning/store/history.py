@@ -73,7 +73,7 @@ def filter_cohorts(redeemed: Table, expected: Table, dynamics: Dynamics, paramet
         hypotheses = parents[hypotheses, stores]
 
     levels, jumps, counts = levels[1:], levels[1:] / levels[:-1], sum_offers(redeemed)
-    log_changes = (np.log(jumps) * dynamics.is_open[:-1]).cumsum(axis=0)
+    log_changes = (np.log(jumps) * (dynamics.open_shares[:-1] > 0.0)).cumsum(axis=0)
     held_shares = np.exp(log_changes - np.maximum.accumulate(np.maximum(log_changes, 0.0)))
     (rates, sizes), probability = beam.predict_rates(len(redeemed)), beam.offers[PROBABILITY]
     return History(

@@ -16,7 +16,7 @@ class StoreParameters(NamedTuple):
     test_scale: float = 0.065  # The inverse of the expected redemptions that a test of a rise or a fall costs.
     return_scale: float = 2.0  # Multiplies the gain from testing whether an episode has ended.
     rival_scale: float = 100.0  # The same for a test of the rival whose outcomes are late, and which must start early.
-    probe_scale: float = 0.23  # The log odds that one awaited redemption takes from that test.
+    probe_scale: float = 0.22  # The log odds that one awaited redemption takes from that test.
     outage_rise_s: float = 2500.0  # A rise's probability in a long outage times its duration. Local events cut links.
     # Delays.
     offer_delay_size: float = 10.0  # The reports that a window class's delays stand for in one of its offers.
@@ -35,7 +35,7 @@ class StoreParameters(NamedTuple):
     # The level's changes.
     level_rise_hazard_per_day: float = 0.5
     level_fall_hazard_per_day: float = 0.0005  # Below an episode's hazard, so that a fall needs two offers.
-    late_hazard_per_day: float = 0.03  # That reports are held up, or that their delays grow.
+    late_hazard_per_day: float = 0.12  # That reports are held up, or that their delays grow.
     straddle_scale: float = 0.3  # The variance between the offers' levels in the cohort of a jump, over its square.
     outlier_square: float = 6.0  # Of a residual that counts half, in standard deviations.
     rival_weight: float = 1.5  # Of a branch's log distinctness and of its falls, when the rival is chosen.

@@ -93,7 +93,7 @@ class _Refresher:
         self.report_retention = compute_odds(to_column(-self.elapsed_s / self._memory_s))
         evidence[layout.REPORT_COUNT :] = (evidence[layout.REPORT_COUNT :] + TINY) * self.report_retention
         open_s = np.maximum(offers.window_s.max(), _OPEN_MEAN_DELAY_COUNT * self._mean_delay_s)
-        self._is_open = (now_s - self._times_s < open_s)[..., None]
+        self._open_shares = to_column(np.maximum(1.0 - (now_s - self._times_s) / open_s, 0.0))
 
     def weigh_cohorts(self) -> tuple[Table, Table]:
         """Return each cohort's redemptions and those that the view expects by now, scaled to Poisson variance."""
@@ -138,7 +138,7 @@ class _Refresher:
             interval_s=interval_s,
             variance=self._drift_per_s * interval_s + step_share * (step - level_step) ** 2,
             level_variance=priors.level_drift_per_s[slots] * interval_s + step_share * level_step**2,
-            is_open=self._is_open,
+            open_shares=self._open_shares,
             discounts=np.maximum(reported - dot_offers(self._exposure, self._counted_shares), 0.0) / (reported + TINY),
             straddle_shares=np.minimum(
                 (sum_offers(self._exposure) / interval_counts + 1.0) / (self._exposure + 1.0), 1.0
@@ -245,7 +245,7 @@ class _Refresher:
         merge, times_s = cohorts.merge_times(self._schedule, self._now_s, min_age_s, penalties)
         # A jump into an open cohort may be undone by late reports, so it must leave no trace.
         newer = merge.cohorts + 1, np.arange(len(self._slots))
-        jump = np.where(self._is_open[newer], 1.0, history.jumps[newer])
+        jump = np.where(self._open_shares[newer] > 0.0, 1.0, history.jumps[newer])
         # The pair gets the level of its larger member. A level between the two would be one more jump to explain.
         counts = sum_offers(self._evidence[layout.REDEEMED + merge.cohorts + np.arange(2)[:, None], newer[1]])
         factors = np.array([np.ones_like(jump), jump]) / np.where(counts[1] > counts[0], jump, 1.0)
