@@ -37,9 +37,11 @@ def test_a_chain_without_a_coordinator_shares_nothing():
     assert result.regret.mean() == pytest.approx(simulate("local-only", end_s=7200.0).regret.mean(), rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_nothing_is_uploaded_before_the_outcome_window_closes():
-    assert simulate(outcome_delay_s=3600.0, end_s=3600.0).statistics["uploads_per_store"] == 0
+@pytest.mark.parametrize("keyed_share", [0.7, 0.0])
+def test_nothing_is_uploaded_before_the_stated_minimum_delay(keyed_share):
+    settings = {"outcome_delay_s": 3600.0, "min_delay_s": 3600.0, "keyed_share": keyed_share}
+    assert simulate(end_s=3600.0, **settings).statistics["uploads_per_store"] == 0
+    assert simulate(end_s=4 * 3600.0, **settings).statistics["uploads_per_store"] > 0.02
 
 
 @pytest.mark.parametrize(("keyed_share", "delay_s"), [(0.7, 3600.0), (0.0, 36_000.0)])

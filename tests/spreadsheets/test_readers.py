@@ -454,3 +454,8 @@ def test_argument_whose_comma_may_be_a_decimal_mark_is_refused(value):
     with pytest.raises(InputError, match="is ambiguous; write it without a comma"):
         parse_offer_cells(cells | {"value": value})
     assert parse_offer_cells(cells | {"value": "1,250.50"}).value == 1250.5
+
+
+def test_min_delay_is_a_duration_and_0_if_empty(read_text):
+    offers = read_text("id,name,value,min_delay\na,n,1,12h\nb,n,1,")
+    assert [offer.min_delay_s for offer in offers] == [43_200, 0]

@@ -57,6 +57,8 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     local_start_s: Seconds | None = None
     local_end_s: Seconds | None = None
     """Wall times in each store's zone, as the Unix times at which UTC shows them. `start_s` and `end_s` apply too."""
+    min_delay_s: Seconds = 0.0
+    """No redemption is reported sooner after its decision, so the chain asks for no evidence that waits less."""
 
     def __post_init__(self) -> None:
         if self.end_s is not None and self.end_s <= self.start_s:

@@ -37,7 +37,9 @@ def build_catalogue(campaign: Campaign, settings: Settings) -> Catalogue:
     """Offer numbers are the workload's offer indexes."""
     columns = zip(campaign.offer_value, np.maximum(campaign.offer_start_s, 0), campaign.offer_end_s, strict=True)
     offers = (
-        Offer(str(number), number, "", value, start_s, end_s, settings.outcome_window_s)
+        Offer(
+            str(number), number, "", value, start_s, end_s, settings.outcome_window_s, min_delay_s=settings.min_delay_s
+        )
         for number, (value, start_s, end_s) in enumerate(columns)
         if start_s < end_s
     )

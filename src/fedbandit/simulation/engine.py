@@ -32,6 +32,7 @@ class Settings:
     Attributes:
         eligibility: Probability that a class of customers is eligible for an offer.
         step_scale: Multiplies the length of every step.
+        min_delay_s: What the catalogue states for every offer.
         end_s: Stop early. Learners still plan for the whole campaign.
         uses_match_levels: Whether the stores of `federated` and `local-only` pass a workload's match levels.
         level_lifts: Their catalogue's initial lifts.
@@ -51,6 +52,7 @@ class Settings:
     min_download_interval_s: float = 0.0
     uses_match_levels: bool = True
     level_lifts: tuple[float, ...] = ()
+    min_delay_s: float = 0.0
 
     @property
     def outcome_window_s(self) -> float:

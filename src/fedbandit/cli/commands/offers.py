@@ -51,9 +51,9 @@ def command() -> None:
 def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions) -> None:
     """Show how a CSV file is read. Needs no cluster.
 
-    Columns: offer_id, name, value, and optionally start, end, outcome_window_s, max_view_age_s, segments, tags,
-    store_ids, prior_rate and payload. An end date without a time includes that whole day. A date such as
-    "2027-03-01 local" is in each store's time zone.
+    Columns: offer_id, name, value, and optionally start, end, outcome_window_s, min_delay_s, max_view_age_s,
+    segments, tags, store_ids, prior_rate and payload. An end date without a time includes that whole day. A date such
+    as "2027-03-01 local" is in each store's time zone.
     """
     _report_offers([describe_offer(offer) for offer in read_offers(csv_path, csv_options)], json_path)
 

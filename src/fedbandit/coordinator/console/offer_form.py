@@ -32,6 +32,7 @@ _HINTS = {
     "start": "Such as 2027-03-01 or 2027-03-01 08:00. Empty for now.",
     "end": "A date without a time includes that whole day.",
     "outcome_window_s": "How long a redemption counts, such as 30, 2h or 7d.",
+    "min_delay_s": "The shortest time until a redemption is reported, such as 12h. Empty if it can be at once.",
     "max_view_age_s": "A store that has been offline for longer withholds the offer, such as 12h.",
     "segments": "Only these segments serve it, separated by commas. Empty for all.",
     "tags": "Only stores with one of these tags, or those in store_ids, serve it. Separated by commas.",

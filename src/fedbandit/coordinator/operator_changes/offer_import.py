@@ -26,6 +26,7 @@ def describe_offer(offer: Offer) -> dict[str, object]:
         "start": format_offer_time(offer.start_s, offer.local_start_s),
         "end": format_offer_time(offer.end_s, offer.local_end_s),
         "outcome_window_s": offer.outcome_window_s,
+        "min_delay_s": offer.min_delay_s or None,
         "max_view_age_s": offer.max_view_age_s,
         "segments": format_identifiers(offer.segments) or None,
         "prior_rate": offer.prior_rate,

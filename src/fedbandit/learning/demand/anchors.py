@@ -75,7 +75,7 @@ def plan_anchors(
         weights = run_counts / (run_counts.max() + 1e-300)
         return Demand(probability, final_probability, slot_exponent, run_count, plan_s, weights, length, wait_s)
 
-    window_s = np.minimum(_WAIT_MARGIN * fit.delays.window_s, MAX_WAIT_S)
+    window_s = np.minimum(_WAIT_MARGIN * np.maximum(fit.delays.window_s, supply.min_delay_s), MAX_WAIT_S)
     is_open = (supply.age_s > 0) & (window_s > np.maximum(survey_runs.wait_s, DEFAULT_UPLOAD_INTERVAL_S / 2))
     cost = stakes.decision_cost * length / information
     loss = fit.delays.late_probability * stakes.jump_loss_rate / cost * np.maximum(supply.remaining_s - window_s, 0.0)
@@ -88,5 +88,10 @@ def plan_anchors(
     rung = min(bisect.bisect_left(exponents, math.log2(2 * supply.age_s + 1)), len(exponents) - 1)
     # Each wait has its own length of slots, and so one new panel.
     exponent, slot_exponent = exponents[rung], MAX_SLOT_EXPONENT - (len(exponents) - 1 - rung)
-    ladder = create_demand(shares * (supply.age_s > 0), np.full(len(shares), 2.0**exponent), slot_exponent, 1)
+    ladder = create_demand(
+        shares * (supply.age_s > 0) * (supply.min_delay_s < 2**exponent),
+        np.full(len(shares), 2.0**exponent),
+        slot_exponent,
+        1,
+    )
     return window_panel, ladder

@@ -118,7 +118,8 @@ def choose_design(
     doubt = np.clip(fit.delays.class_errors[0] + np.log(MIN_RESOLVED_SHARE), 0.0, 1.0)
     wait_s += doubt * np.minimum(wait_s, _MAX_ADDED_WAIT_S)
     # If all stores waited longer, no row could show that a shorter wait is enough.
-    return best_plan_s, np.minimum(wait_s, np.clip(_MAX_WAIT_OVER_AGE * supply.age_s, DAY_S, MAX_WAIT_S))
+    wait_s = np.minimum(wait_s, max(_MAX_WAIT_OVER_AGE * supply.age_s, DAY_S))
+    return best_plan_s, np.minimum(np.maximum(wait_s, constants.WAIT_SPREAD * supply.min_delay_s), MAX_WAIT_S)
 
 
 def _compute_payback_s(

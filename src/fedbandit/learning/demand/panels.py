@@ -115,6 +115,22 @@ def plan_launch(supply: Supply, yields: Yields, immediate_share: float, max_wait
     return Demand(probability, final_probability, LAUNCH_SLOT_EXPONENT, 1, 0.0, supply.is_active, length, wait_s)
 
 
+def apply_min_delays(launch: Demand, runs: Runs, supply: Supply, chain_weight: float) -> Demand:
+    """Leave out the offers that cannot be redeemed at once. If that is all of them, ask for `runs` instead, once."""
+    may_be_immediate = supply.is_active * (supply.min_delay_s < MIN_DOWNLOAD_INTERVAL_S)
+    if may_be_immediate.any() or not supply.is_active.any():
+        return replace(launch, weight=may_be_immediate)
+    max_probability = min(constants.LAUNCH_PANEL_SIZE / supply.store_count, constants.MAX_PANEL_PROBABILITY)
+    return replace(
+        launch,
+        panel_probability=max(launch.panel_probability, chain_weight * max_probability),
+        slot_exponent=MAX_SLOT_EXPONENT - 1,
+        plan_duration_s=runs.plan_duration_s,
+        run_length=runs.length,
+        wait_s=runs.wait_s,
+    )
+
+
 def plan_census(
     survey: Demand, runs: Runs, supply: Supply, is_unmeasured: FloatArray, age_s: float, now_s: float
 ) -> Demand | None:

@@ -102,6 +102,7 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     else:
         immediate_share = supply.compute_mean(fit.delays.predict_shares(np.array(MIN_DEADLINE_S)))
         probes = panels.plan_launch(supply, yields, immediate_share, anchors.compute_waiting_share(chain.store_count))
+        probes = panels.apply_min_delays(probes, runs, supply, chain_weight)
         survey = replace(probes, panel_probability=0.0, final_probability=0.0, slot_exponent=MAX_SLOT_EXPONENT)
         history = DemandHistory()
         download_interval_s = download_interval_s if fit.refit_row_count else LAUNCH_DOWNLOAD_INTERVAL_S

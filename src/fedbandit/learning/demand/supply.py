@@ -44,6 +44,7 @@ class Supply(NamedTuple):
         customer_budget_s: The time that the customers must last.
         next_start_s: The time until the next offers start.
         next_start_share: The share of the stores that those will need.
+        min_delay_s: The offer's own.
         remaining_s: The time until the offer ends, within the stores' horizon.
     """
 
@@ -60,6 +61,7 @@ class Supply(NamedTuple):
     customer_budget_s: float
     next_start_s: float
     next_start_share: float
+    min_delay_s: FloatArray
     remaining_s: FloatArray
     is_active: FloatArray
 
@@ -104,6 +106,7 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
     keyless_spent_share = min(keyless_count / store_count, 1.0)
     # Frequent visitors are spent first, so the usable checkouts fall faster than the customers.
     unspent_share = (1 - min(spent_share, constants.SPENDABLE_SHARE)) ** _DEPLETION_POWER
+    min_delays_s = {each.number: each.min_delay_s for each in chain.catalogue.offers}
     return Supply(
         store_count=store_count,
         checkouts_per_s=checkouts_per_s,
@@ -118,6 +121,7 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
         customer_budget_s=customer_budget_s,
         next_start_s=next_start_s,
         next_start_share=min(2 * int((starts_s < next_start_s + DAY_S).sum()) / (is_active.sum() + 1), 1.0),
+        min_delay_s=np.array([min_delays_s.get(number, 0.0) for number in offers.numbers.tolist()]),
         remaining_s=remaining_s,
         is_active=is_active,
     )
