@@ -2,12 +2,15 @@
 
 import contextlib
 import random
+import socket
+import threading
 import time
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
+from fedbandit.client.http.https_connection import RESOLUTION_TIMEOUT_S
 from fedbandit.client.http.transport import HttpsTransport
 from fedbandit.client.offers.view_receiver import ViewReceiver
 from fedbandit.client.sync.failover import MAX_LEARNED_URL_COUNT, Failover, select_learned_urls
@@ -15,6 +18,8 @@ from fedbandit.client.sync.recall_poller import RecallPoller
 from fedbandit.coordinator.operator_changes.changes import SetStoreUrls
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
+from fedbandit.protocol.view import KnownSections
 from fedbandit.server.deployment import find_free_ports
 from tests.admin.harness import OFFERS, run_chain, upload_increments, wait_for_sync
 from tests.gateway.harness import create_gateway_client, open_store_at, request_once, run_gateways
@@ -117,3 +122,33 @@ def test_store_whose_file_is_outdated_survives_wrong_lists_and_restarts(tmp_path
             upload_increments(store, 2)
         with open_store_at(chain, "001", dead_url) as store:
             assert set(store._engine.store.failover.list_urls()) == {dead_url, gateways.configs[0].url}
+
+
+@pytest.mark.parametrize(
+    "wrong_urls",
+    [
+        [f"https://gateway-{index}.test" for index in range(3)],
+        ["https://é.test", "https://[:]", "https://a.test:99999"],
+    ],
+    ids=["unanswered-names", "malformed"],
+)
+def test_one_request_passes_learned_urls_that_allow_no_connection_attempt(tmp_path, monkeypatch, wrong_urls):
+    """The resolver stays silent for the whole test, as when the name servers of one zone are down."""
+
+    def resolve_name(host, *arguments, resolve=socket.getaddrinfo, **options):
+        if not host.endswith(".test"):
+            return resolve(host, *arguments, **options)
+        is_finished.wait()
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    is_finished = threading.Event()
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    monkeypatch.setenv("no_proxy", "*")
+    with run_chain(tmp_path) as chain, contextlib.ExitStack() as stack:
+        stack.callback(is_finished.set)
+        config = chain.deployment.store_configs["001"]
+        transport = stack.enter_context(contextlib.closing(HttpsTransport(config)))
+        transport.set_spare_urls([*wrong_urls, *config.replica_urls])
+        body, start_s = encode_message(ViewRequest("001", KnownSections())), time.monotonic()
+        assert transport.post(wrong_urls[0], VIEW_PATH, body, 30.0, lambda: None)[0] == 200
+        assert time.monotonic() - start_s < RESOLUTION_TIMEOUT_S

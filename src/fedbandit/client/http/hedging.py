@@ -19,9 +19,13 @@ TIMEOUT_PER_ROUND_TRIP = 2.0
 """Added to `timeout_s`, because the short timeout of a fast link would expire on a slow one."""
 MAX_HEDGE_COUNT = 3
 EXTRA_ATTEMPT_DELAY_S = 1.0
+RESOLUTION_HEDGE_DELAY_S = 1.0
+"""A resolver takes 10 s or more to give up on a name whose servers are down, and another URL may not need them."""
 
 
 class Stage(enum.IntEnum):
+    RESOLVING = -1
+    """It has its own time limit, so each wait counts as progress."""
     CONNECTING = 0
     SENDING = 1
     """From the end of the TCP handshake until the whole request is sent."""
@@ -78,7 +82,7 @@ class HedgedRequest(Generic[AttemptT]):
         self._hedge_count = 0
         self._extra_starts_s: dict[AttemptT, float] = {}
         self._handshake_starts_s: dict[AttemptT, float] = {}
-        self._progress_s = now_s
+        self._progress_s = self._attempt_start_s = now_s
 
     def record_progress(self, attempt: AttemptT, stage: Stage, now_s: float, *, is_measurement: bool = False) -> None:
         """Close the later attempts that are now behind. `is_measurement` marks the end of a TCP handshake."""
@@ -91,7 +95,7 @@ class HedgedRequest(Generic[AttemptT]):
         self.was_sent |= stage >= Stage.WAITING
         if stage >= Stage.WAITING or attempt not in self._extra_starts_s:  # A gateway can connect without its link.
             self._progress_s = now_s
-        if len(self.attempts) > 1:
+        if len(self.attempts) > 1 and stage > Stage.CONNECTING:
             attempts = list(self.attempts)
             for later in attempts[attempts.index(attempt) + 1 :]:
                 if self.attempts[later][0] < stage:
@@ -101,7 +105,7 @@ class HedgedRequest(Generic[AttemptT]):
         """Return whether another attempt goes on. A replica that accepts no connection is replaced at once."""
         stage, _ = self.attempts[attempt]
         self._close_attempt(attempt)
-        if stage is Stage.CONNECTING and self._hedge_count < len(self._spare_urls):
+        if stage <= Stage.CONNECTING and self._hedge_count < len(self._spare_urls):
             self._start_hedge(now_s)
         return bool(self.attempts)
 
@@ -140,6 +144,8 @@ class HedgedRequest(Generic[AttemptT]):
         is_waiting = self._is_waiting()
         if self._hedge_count >= len(self._spare_urls) or (is_waiting and self._is_held):
             return math.inf
+        if any(stage is Stage.RESOLVING for stage, _ in self.attempts.values()):  # That attempt resets `_progress_s`.
+            return self._attempt_start_s + RESOLUTION_HEDGE_DELAY_S
         if self._hedge_count and not is_waiting:  # Overloaded replicas drop connection attempts on purpose.
             return math.inf
         delay_s = max(
@@ -155,7 +161,7 @@ class HedgedRequest(Generic[AttemptT]):
     def _start_hedge(self, now_s: float) -> None:
         self.attempts[self._start_attempt(self._spare_urls[self._hedge_count])] = (Stage.CONNECTING, now_s)
         self._hedge_count += 1
-        self._progress_s = now_s
+        self._progress_s = self._attempt_start_s = now_s
 
     def _close_attempt(self, attempt: AttemptT) -> None:
         del self.attempts[attempt]

@@ -52,7 +52,6 @@ class HttpsConnection:
         """What the socket must be ready for before `advance_request` can go on. 0 during name resolution."""
         self.reply_start: bytes | None = None
         """The first bytes of the reply. Empty if the connection closed instead."""
-        self._url = urlsplit(replica_url)
         self._tls_context = tls_context
         self._steps: Iterator[Progress | None] = iter(())
 
@@ -67,11 +66,8 @@ class HttpsConnection:
         return self.is_reusable and not cast(ssl.SSLSocket, self.socket).pending()
 
     def start_request(self, path: str, token: str, body: bytes, address_timeout_s: float) -> None:
-        head = (
-            f"POST {path} HTTP/1.1\r\nHost: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
-            f"Content-Length: {len(body)}\r\n\r\n"
-        )
-        self.reply_start, self._steps = None, self._run_request(head.encode("ascii") + body, address_timeout_s)
+        """Only `advance_request` raises, so a malformed URL fails no other attempt."""
+        self.reply_start, self._steps = None, self._run_request(path, token, body, address_timeout_s)
 
     def wait_for_more(self) -> None:
         """Set `reply_start` to None until more bytes have arrived. It then has all of them."""
@@ -91,8 +87,14 @@ class HttpsConnection:
             self.socket.close()
             self.socket = None
 
-    def _run_request(self, request: bytes, address_timeout_s: float) -> Steps[None]:
-        connection = self.socket or (yield from self._connect(address_timeout_s))
+    def _run_request(self, path: str, token: str, body: bytes, address_timeout_s: float) -> Steps[None]:
+        url = urlsplit(self.replica_url)
+        head = (
+            f"POST {path} HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {token}\r\n"
+            f"Content-Length: {len(body)}\r\n\r\n"
+        )
+        request = head.encode("ascii") + body
+        connection = self.socket or (yield from self._connect(url, address_timeout_s))
         connection.setblocking(False)
         yield from self._send_bytes(connection, request)
         yield Progress(Stage.WAITING)
@@ -117,9 +119,9 @@ class HttpsConnection:
             self.events = select.POLLIN
             yield None
 
-    def _connect(self, address_timeout_s: float) -> Steps[socket.socket]:
-        host, port = self._url.hostname or "", self._url.port or http.client.HTTPS_PORT
-        proxy = _find_proxy(self._url)
+    def _connect(self, url: SplitResult, address_timeout_s: float) -> Steps[socket.socket]:
+        host, port = url.hostname or "", url.port or http.client.HTTPS_PORT
+        proxy = _find_proxy(url)
         peer = (host, port) if proxy is None else (proxy.hostname or "", proxy.port or http.client.HTTP_PORT)
         connection = yield from self._connect_tcp((yield from _resolve_host(*peer)), address_timeout_s)
         if proxy is not None:
@@ -206,10 +208,7 @@ def _is_socket_ready(connection: socket.socket, events: int) -> bool:
 
 
 def _resolve_host(host: str, port: int) -> Steps[list[Any]]:
-    """`getaddrinfo` has no timeout, so a name is resolved in a daemon thread, which cannot delay the process's exit.
-
-    The wait counts as progress, so that it has only its own time limit.
-    """
+    """`getaddrinfo` has no timeout, so a name is resolved in a daemon thread, which cannot delay the process's exit."""
     with suppress(ValueError):
         family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
         return [(family, socket.SOCK_STREAM, 0, "", (host, port))]
@@ -219,7 +218,7 @@ def _resolve_host(host: str, port: int) -> Steps[list[Any]]:
     while not future.done():
         if time.monotonic() > end_s:
             raise TimeoutError(f"name resolution gave no answer within {RESOLUTION_TIMEOUT_S:.0f} s")
-        yield Progress(Stage.CONNECTING)
+        yield Progress(Stage.RESOLVING)
     return future.result()
 
 
