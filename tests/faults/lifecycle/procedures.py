@@ -13,6 +13,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from click.testing import CliRunner
 
 from fedbandit.admin.deployment import ADMIN_FILE_NAME
@@ -28,6 +29,7 @@ logger = logging.getLogger(__name__)
 OPERATIONS_PATH = REPOSITORY_DIRECTORY / "docs" / "operations.md"
 STOP_TIMEOUT_S = 30.0
 """`TimeoutStopSec` of the systemd units."""
+GATEWAY_WORKER_COUNT = 2
 NEXT_RELEASE = "next"
 _PROLOGUE = r"""
 set -eu
@@ -45,6 +47,12 @@ class ProcedureError(Exception):
 def read_blocks(heading: str) -> list[str]:
     section = OPERATIONS_PATH.read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
     return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+
+
+def _limit_worker_count(config_path: Path) -> None:
+    """A gateway would otherwise start one worker for each CPU of this machine."""
+    config = {"worker_count": GATEWAY_WORKER_COUNT} | msgspec.toml.decode(config_path.read_bytes())
+    config_path.write_bytes(msgspec.toml.encode(config))
 
 
 @dataclass
@@ -146,6 +154,7 @@ class Operator:
                 case ["/opt/fedbandit/bin/pip", "install", release]:
                     host.server.environment = self._next_build.environment if release == NEXT_RELEASE else {}
                 case ["systemctl", "enable", "--now", name] if name == unit:
+                    _limit_worker_count(host.config_path)
                     host.server = host.cluster.add_server(host.config_path)
                     self._system.probes.add_url(host.server.config.url)
                 case ["systemctl", "restart", name] if name == unit:
