@@ -17,9 +17,8 @@ from fedbandit.simulation.customers import draw_redemption_delay_s
 from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.workload import Campaign
 
-ARGUMENTS = "--squarecb --gamma_scale 1000 --gamma_exponent 0.5 -l 0.1"
-LATE_ARGUMENTS = ARGUMENTS
-WAIT_S = 2 * DAY_S
+ARGUMENTS = "--squarecb --gamma_scale 1500 -l 0.14"
+WAIT_S = 4 * DAY_S
 """With late redemptions, a decision is learned after this time, with the reward that has been reported by then."""
 
 
@@ -30,7 +29,7 @@ class ContextualPeer(Learner):
         if settings.eligibility < 1:
             raise ValueError(f"eligibility is {settings.eligibility}; this learner supports only 1")
         self._values, self._delay_s = campaign.offer_value, settings.redemption_delay_s
-        arguments = f"--cb_explore_adf {LATE_ARGUMENTS if self._delay_s else ARGUMENTS} --quiet"
+        arguments = f"--cb_explore_adf {ARGUMENTS} --quiet"
         self._workspaces = [Workspace(arguments) for _ in range(campaign.store_count)]
         self._queues: list[list[tuple]] = [[] for _ in range(campaign.store_count)]
         self._random_source, self._numbers = random.Random(settings.seed), itertools.count()

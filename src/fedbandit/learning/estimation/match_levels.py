@@ -20,6 +20,7 @@ MAX_CELL_COUNT = 60.0
 _DEPARTURE_VARIANCES = np.array([0.002, 0.01, 0.04, 0.15, 0.5, 1.5])
 _SHARE_DEVIATION = 0.6  # Of an offer's share of a level, over the mean of all offers.
 _SHARED_LIFT_VARIANCE = 0.6
+_UNKNOWN_SHARE = 0.25  # Of the lifts' uncertainty, which counts in the price. The levels may be useless.
 _MIN_TRUSTED_ROWS = 2.5
 
 
@@ -43,7 +44,8 @@ class LevelFit(NamedTuple):
         """The variance of a typical offer's log rate between customers, as far as stores can find it."""
         shares, log_lifts = self.shares / self.shares.sum(axis=0), np.log(self.lifts)
         log_lifts -= (shares * log_lifts).sum(axis=0)
-        return float((shares * (log_lifts**2 + (1 - shares) * self.variance)).sum(axis=0).mean())
+        variance = log_lifts**2 + _UNKNOWN_SHARE * (1 - shares) * self.variance
+        return float((shares * variance).sum(axis=0).mean())
 
     def list_counts(self) -> FloatArray:
         """Return the counts of `Prior.level_counts`."""
