@@ -126,7 +126,7 @@ def print_comparisons(comparisons: list[Comparison]) -> None:
 
 
 @click.command(help=__doc__)
-@click.option("--stores", "store_count", type=click.IntRange(3), default=200, show_default=True)
+@click.option("--stores", "store_count", type=click.IntRange(3), default=100, show_default=True)
 @click.option("--offers", "offer_count", type=click.IntRange(2, 64), default=20, show_default=True)
 @click.option("--days", "day_count", type=click.IntRange(1), default=21, show_default=True)
 @click.option("--delay-days", type=click.FloatRange(0), default=2.0, show_default=True, help="The median delay.")

@@ -34,10 +34,41 @@ excess of CPU time delays the launch by much more than its size.
 | 700, first three changes | 38 | 77 | 121 | 229 | 340 | 6.5, against 4.0 for `centralized` and 9.5 alone |
 | 1,500, all three, refreshes from 48 checkouts, runs of 15 decisions on half of the stores, and no polling before evidence | 0 | 0 | 0 | 2 | 7 | 12.3, as `local-only` |
 
-**At full density the launch is still late.** In the last run 453 stores had sealed after 30 s, but an upload took 31 s. A tenth of the
-stores had not opened when the campaign began, and the stores got only 1.6 to 2.1 ms of CPU time per second. Other jobs shared the
-cores and the disk, and the three replicas weigh eight times more on 4 cores than on 32. That run's delay was not traced. The next step
-is the same measurement with 12,000 stores on an idle machine, with a cheaper refresh.
+At full density the launch was still late: in the last run an upload took 31 s.
+
+## 12,000 stores on 32 cores
+
+`python -m benchmarks.launch --stores 12000`, three runs of each row on a 32-core AMD EPYC virtual machine with Python 3.12. It ran nothing
+else, but its host had other tenants. Campaigns last 50 s, or 60 s in the last two rows, and the outage comes at 40 or 45 s.
+
+| Commit | Time stolen by the host | Uploads after 40 s | An upload, median | Regret per store |
+|---|---|---|---|---|
+| `0309cd8` | None | 0 to 1,076 | | The demo failed |
+| `b70609b`: one wake-up per step, commits every 10 s, the new learner | None | 3,374 to 4,539 | | The demo failed |
+| `cde86b2`: `close` polls less often | 10% to 40% | 0 to 31 | 30 to 69 s | 14.0, as `local-only` |
+| `6e6d502`: batch scheduling | 15% to 45% | 0 | 32 to 58 s | 14.0 |
+| `2efda8c`: rare checkpoints, I/O priority, a later start, a cheaper refresh and lottery | None | 6,085 to 6,519 | 0.33 s | 5.8 to 6.6; simulated 5.1 to 5.5; alone 16.4 |
+| The same with all files in memory (`TMPDIR=/dev/shm`), as a bound | None | 5,913 to 6,562 | 0.31 s | 6.2 to 6.4 |
+
+| Cause | Evidence | Change |
+|---|---|---|
+| `close` polled every 2 ms. 12,000 stores that close together ask for six million wake-ups a second | All six runs ended with "has not saved in 60 s", on full cores | The interval grows with the wait, to 1 s |
+| The shared disk. Each store made 9 fsyncs to open, and 3 for a checkpoint every 30 s. They opened 32 s before the start, so the first checkpoints met the first uploads | Cores idle in I/O wait for 10% to 30% of the time, no leader, and up to 6,000 new connections a second | One fsync every 30 s unless a view has made one, and a checkpoint every 5 minutes. The stores have the idle I/O class, and 5 ms each to open |
+| A step woke three threads, and slept in up to three system calls | 1,547 context switches per store in 90 s | The step serves the due checkouts itself, and sleeps in one `select`: 1,009 |
+| A commit in each slot | 0.7 of 2.0 ms/s outside the learner | [store-process-cost.md](store-process-cost.md) |
+| The demo read every process three times to find the replicas' children | By inspection: it runs on the thread that injects the faults | It remembers each process's parent |
+| The refresh took 10 ms with cold caches, and the lottery 0.8 ms every 4 s | 2.3 and 0.1 ms/s | The learner's and the demand's own changes: 4.3 ms per refresh |
+
+The disk no longer matters on a quiet host, as the last row shows. The two contended rows prove nothing about their own changes, and
+batch scheduling has no measured gain. The last changes were measured together only.
+
+The fleet's excess over the simulator is 0.8 per store, or 2.5 s of the launch. It arises between 12 and 25 s, when 12,000 stores
+apply their first useful view on full cores. The simulator has 11.8 after 900 s, so the full run should have about 12.6, which is
+1.6 times 0.3.0's `centralized` (7.9). That run has not been made. A useful view arrives after 13 to 17 s, and after 12 s in
+the simulator: the first run's length sets that time.
+
+Open: memory rose from 42 to 52 GiB with the new learner and the longer run. In the 6 s after the leader's death the stores opened 120,000
+connections, ten each.
 
 ## The first runs, simulated
 
@@ -52,5 +83,6 @@ outcomes, so it takes nearly every store, and each may upload only once in ten m
 
 ## Wrong guesses
 
+- The launch was taken to be bound by CPU time alone. Four shared cores cannot show 12,000 stores on one disk, or their `close`.
 - The stall meter's reads of `/proc` were suspected. They take 0.06 ms per second.
 - Rarer refreshes alone did not end the saturation: the time went to the views, and to the polling of waiting threads.

@@ -128,3 +128,34 @@ With 12,000 stores on 32 cores and Python 3.11, the launchers' samples stalled f
 niceness 19 that holds its memory map's lock while the launcher reads its PSS. It was not confirmed: at niceness 5 the samples
 stalled too, and the replicas starved. One run each, of 120 s and 100 s: 2,136 uploads in the first minute at 19, and 15 at 5.
 It stays at 19, and the cause of the stall is open.
+
+## Commits and checkpoints with the event journal
+
+A store committed a snapshot every 0.9 s, although the event journal already saves each decision and outcome. Thread times inside 600
+stores, on four shared Xeon cores with cold caches, gave 0.7 ms/s for those commits.
+
+| Option | Verdict |
+|---|---|
+| Longer slots | No: the blocklist must apply within a second, and the planner runs in them |
+| Commit only when public state has changed | No: the checkout count changes in every slot |
+| Commit every 10 s while the journal is being written, and in each slot otherwise | Chosen. 4 commits in 20 s instead of 21, views included. Blocks written by a demo's store in 90 s fell from 1,116 to about 700 |
+| Also a checkpoint every 5 minutes, and a durable commit every 30 s | Chosen. One fsync in place of three, and none if a view has just synced the log |
+| Also save the learner once per second of its offer count, from 1 to 15 minutes | Chosen. With 600 offers it was half of all bytes |
+
+Whether a slot commits depends on the time, the checkout count and the journal's health, and on no outcome. The health is judged over two
+slots, because one can be shorter than the journal's interval, and the length of a write would then decide.
+
+The cost: after a crash, up to 10 s of shared decisions are private and missing from the checkout count. A store with a decision
+log still commits in each slot, since a replay would repeat 10 s of events in a pipe. A terminal's reports count as written once the journal has them.
+
+## Eligibility with 600 offers
+
+When the leader was not eligible, a decision compared every eligible offer. It now tries the 16 best offers first, and keeps a bound on all
+others. A decision plus outcome with 300 eligible offers, after 150,000 decisions, on a loaded Xeon core:
+
+| µs | No list | A list | A set |
+|---|---|---|---|
+| Before | 14 | 74 | 49 |
+| After | 14 | 56 | 29 |
+
+What remains for a list is its conversion to a dictionary, and the check that each ID is a string.

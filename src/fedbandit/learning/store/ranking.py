@@ -15,6 +15,8 @@ from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.state import NEW_COUNT, NEW_REDEEMED
 
 INACTIVE = -math.inf
+SHORTLIST_LENGTH = 16
+"""The best of many eligible offers is nearly always among so many best offers."""
 
 
 class Ranking:
@@ -33,6 +35,8 @@ class Ranking:
         self._runner_up_bound = INACTIVE  # At least the highest index other than the leader's.
         self._cleared_count = 0.0  # Up to this `NEW_COUNT`, the leader stays ahead.
         self._lookahead_count = 0
+        self._shortlist: dict[str, None] = {}
+        self._shortlist_bound = math.inf  # At least each index outside `_shortlist`. Infinite until that is rebuilt.
         if is_active.any():
             self._set_leader(int(indexes.argmax()))  # The time of `list.index` would show the leader's column.
 
@@ -61,6 +65,21 @@ class Ranking:
         """Return the active offer with the highest index among `offer_ids`."""
         if self.leader_id in offer_ids:
             return self.leader_id
+        if len(offer_ids) > 2 * SHORTLIST_LENGTH:
+            if self._shortlist_bound == math.inf:
+                self._build_shortlist()
+            if (best_id := self._find_best_offer([each for each in self._shortlist if each in offer_ids])) is not None:
+                if self._indexes[self.columns[best_id]] >= self._shortlist_bound:
+                    return best_id
+                self._shortlist_bound = math.inf
+        return self._find_best_offer(offer_ids)
+
+    def _build_shortlist(self) -> None:
+        columns = sorted(range(len(self._indexes)), key=self._indexes.__getitem__, reverse=True)
+        self._shortlist = dict.fromkeys(self._offer_ids[column] for column in columns[:SHORTLIST_LENGTH])
+        self._shortlist_bound = max(map(self._indexes.__getitem__, columns[SHORTLIST_LENGTH:]), default=INACTIVE)
+
+    def _find_best_offer(self, offer_ids: Collection[str]) -> str | None:
         best_id, best_index = None, INACTIVE
         columns, indexes = self.columns, self._indexes
         for offer_id in offer_ids:
@@ -83,6 +102,8 @@ class Ranking:
     def _update_index(self, column: int) -> float:
         index: float = self._values[column] * compute_index(*self._counters[column], self._parameters)  # type: ignore[call-arg, arg-type]
         self._indexes[column] = index
+        if index > self._shortlist_bound and self._offer_ids[column] not in self._shortlist:
+            self._shortlist_bound = math.inf
         return index
 
     def _update_follower(self, column: int) -> None:
