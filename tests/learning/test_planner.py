@@ -259,15 +259,14 @@ def test_run_that_a_newer_view_finds_too_short_continues_if_it_still_draws_the_s
     assert len(store.shared) == expected_count
 
 
-@pytest.mark.parametrize(
-    ("unspent_count", "keyless_budget", "shares"), [(8, 0, True), (3, 0, False), (3, BUDGET, True)]
-)
-def test_store_with_fewer_customers_than_the_chain_assumes_keeps_them(unspent_count, keyless_budget, shares):
-    store = PlannedStore(replace(DEMAND, min_unspent_share=0.6))
-    fields = {"checkout_count": 10, "unspent_count": unspent_count, "keyless_budget_left": keyless_budget}
-    store.status = replace(store.status, **fields)
-    store.run_for(30)
-    assert bool(store.shared) == shares
+@pytest.mark.parametrize(("unspent_count", "keyless_budget", "share"), [(80, 0, 1), (30, 0, 0.18), (30, BUDGET, 1)])
+def test_stores_with_fewer_customers_than_the_chain_assumes_join_less_often(unspent_count, keyless_budget, share):
+    stores = [PlannedStore(replace(DEMAND, min_unspent_share=0.6), str(index)) for index in range(100)]
+    fields = {"checkout_count": 100, "unspent_count": unspent_count, "keyless_budget_left": keyless_budget}
+    for store in stores:
+        store.status = replace(store.status, **fields)
+        store.run_for(8)
+    assert np.mean([bool(store.shared) for store in stores]) == pytest.approx(share, abs=0.1)
 
 
 def test_waiting_plan_that_release_0_3_saved_is_sealed_at_the_same_time():

@@ -22,8 +22,8 @@ from fedbandit.protocol.clock import DAY_S
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
 KEYLESS_CHECKOUT_SHARE = 0.3
 CUSTOMER_LIFETIME_S = 700 * DAY_S
-_DEPLETION_POWER, _MIN_UNSPENT_POWER = 3, 4
-"""The unspent share of the checkouts is about that of the customers to the first power. The second leaves slack."""
+_DEPLETION_POWER = 3
+"""Frequent visitors are spent first: the unspent share of the checkouts is that of the customers to this power."""
 OPEN_CAMPAIGN_S = 182 * DAY_S
 """The time for which customers are kept if the campaign has no end."""
 
@@ -104,7 +104,6 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
     spent_share = float(np.minimum(spent_counts / customer_count, 1.5).sum()) / store_count
     allowed_share = constants.SPENDABLE_SHARE * covered_s / (elapsed_s + customer_budget_s + 1)
     keyless_spent_share = min(keyless_count / store_count, 1.0)
-    # Frequent visitors are spent first, so the usable checkouts fall faster than the customers.
     unspent_share = (1 - min(spent_share, constants.SPENDABLE_SHARE)) ** _DEPLETION_POWER
     min_delays_s = {each.number: each.min_delay_s for each in chain.catalogue.offers}
     return Supply(
@@ -116,7 +115,7 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
         keyless_spent_share=keyless_spent_share,
         is_keyless=bool(age_s and _measure_keyed_share(prepared.table) < constants.MIN_UNSPENT_SHARE),
         keyless_pace=math.sqrt(max(elapsed_s, DAY_S) / (elapsed_s + customer_budget_s + 1)),
-        min_unspent_share=(1 - min(allowed_share, 1.0)) ** _MIN_UNSPENT_POWER,
+        min_unspent_share=(1 - min(allowed_share, 1.0)) ** _DEPLETION_POWER,
         budget_s=budget_s if budget_s < np.inf else max(age_s, constants.STORE.max_horizon_s),
         customer_budget_s=customer_budget_s,
         next_start_s=next_start_s,

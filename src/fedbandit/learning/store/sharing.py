@@ -103,6 +103,7 @@ class SharingPolicy:
         is_final = self._lacks_unspent_keys(stores)
         usable_share = np.minimum(unspent_share + has_keyless_budget * (1 - keyed / np.maximum(checkouts, 1)), 1)
         rates = usable_share * (checkouts + 1) / (duration_s + 1)
+        depletion = np.maximum(np.log((keyed + 1) / (unspent + 1)), 1e-9)
         can_start = (self.allowance[stores] > 0) & (has_keyless_budget | ~is_final)
         can_start &= self.checkout_count[stores] >= MIN_OBSERVED_CHECKOUT_COUNT
         anchor_indexes = range(lottery.FIRST_ANCHOR_INDEX, lottery.FIRST_LEVEL_INDEX)
@@ -111,8 +112,10 @@ class SharingPolicy:
                 continue
             slot_ids = demand.get_slot_ids(self._store_keys[stores], now_s, index)
             probability = np.where(is_final, demand.final_probability, demand.panel_probability)
+            # A store that is ahead of the schedule thins its panel. If all refused, some offers would get no evidence.
+            allowed_depletion = -np.log(max(demand.min_unspent_share, 1e-300))
+            probability *= np.where(has_keyless_budget, 1.0, np.minimum(allowed_depletion / depletion, 1.0) ** 2)
             is_drawn = can_start & (lottery.draw_panel_numbers(self._store_keys[stores], slot_ids) < probability)
-            is_drawn &= has_keyless_budget | (unspent + 1 >= demand.min_unspent_share * (keyed + 1))
             if is_drawn.any() and (demand.weight > 0).any():
                 members = stores[is_drawn]
                 self.measured_offers[members[slot_ids[is_drawn] != self.panel_slot_ids[members, index]], index] = (

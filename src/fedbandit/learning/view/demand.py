@@ -46,7 +46,7 @@ class Demand:
         run_length: The decisions in a run.
         wait_s: The typical time that redemptions get to arrive before the seal.
         round_start_s: If set, all stores share one slot, which starts then. Stores of release 0.3 ignore it.
-        min_unspent_share: A store joins only if this share of its keyed checkouts is unspent, or with keyless budget.
+        min_unspent_share: A store with less of its keyed checkouts unspent, and no keyless budget, joins less often.
     """
 
     panel_probability: float
