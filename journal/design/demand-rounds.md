@@ -32,7 +32,7 @@ Traces of single runs showed three failures of control, and none of the value of
 | Wait | At most a day, or 1.3 times the campaign's age. A third of the stores then seal in time to correct it |
 | Margin (`demand/revenue.py`) | The density of a tie with the best other offer that the customer is eligible for, on a grid. It replaces one threshold for all offers |
 | Unstocked offers | Only once the counts are precise, and then only the runs that show an arrival |
-| Customers | The view has a lowest share of unspent keys, which each store checks itself. No upload changes |
+| Customers | The view has a lowest share of unspent keys, and a store below it joins less often. No upload changes |
 
 ## What each change gained
 
@@ -49,6 +49,9 @@ Coarse runs of `hard`, seeds 1 to 10. The error of a total is about 0.6, so the 
 - The margin took `eligibility` seed 1 from 7.3% to 6.2%, and rounds to 5.7%.
 - On `weekly`, 70% of all runs went to offers without any eligible customer, since each counted as an unknown offer that may have been stocked. A cap of four
   runs then starved offers with a share of 12% and short runs, which looked unstocked too: 11.6% on `eligibility` seed 1, and 4.9% with the precision rule.
+- With 1.4 days of customers in place of the assumed 5, `119-days` loses 31.5% without the stores' own check (3 seeds, coarse). A hard limit gave 28.4%, because
+  all stores stopped in the same weeks. Thinning the panel by the square of the overshoot gave 23.7% at the power 4, and 20.4% at 2.5. It is now 3, as in the chain's model. The hard
+  limit changed nothing with the assumed customers: 11.2% either way.
 
 ## What failed
 
@@ -71,6 +74,8 @@ A knowledge gradient was not built. The margin is its derivative for precise mea
 - **`weekly`.** The idealized chain loses 12% if it knows who is eligible, and 15% if it spreads its runs evenly. The product loses about 21%.
   Its rows have little weight until their counts are significant, and late rounds spend customers on offers that are about to end.
 - **A launch with late redemptions** waits 1.5 hours for 24 stores before its first round, which is about 0.3 points on `hard`.
-- **K230.** A sixth of a keyless chain still uploads before a fixed delay of ten hours ends. Only a public `min_delay_s` of an offer can tell that from
-  immediate redemptions in a long window. With it, the launch should be a full round at once, or setting it would double the first latency.
+- **K230** is fixed where the operator states `min_delay_s`: the launch is then one full panel that waits one to four times that. Without it, 16% to 23% of a keyless chain upload
+  before a fixed delay of ten hours ends, since only uploads can tell that from immediate redemptions in a long window.
+- **The chain does not learn how many customers the stores have.** With fewer than it assumes, its first round spends too many. With more, it asks for too little. A store's
+  unspent share is public and could be uploaded, which needs a new increment and a new column of the evidence.
 - A row's time is the middle of its span, and not the mean time that the seal follows.
