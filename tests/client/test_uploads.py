@@ -125,6 +125,32 @@ def test_restored_store_adopts_the_ledger_and_drops_its_evidence(store, coordina
     assert [increment.sequence for increment in restored.link.list_increments()] == [2]
 
 
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_restored_store_resends_the_increment_that_was_pending_in_its_copy(store, coordinator, tmp_path, is_in_backup):
+    """The original has uploaded it since, and so many later ones that the copy is told `superseded`."""
+    backup = coordinator.create_backup()
+    store.link.lost_reply_paths = {UPLOAD_PATH}
+    store.upload_increment()
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "copy")
+    store.link.lost_reply_paths = set()
+    store.start_client()
+    for _ in range(4):
+        store.skip_time(601)
+        store.upload_increment()
+    backup = coordinator.create_backup() if is_in_backup else backup
+    restored = Store(coordinator, tmp_path / "copy", seed=1)
+    restored.run_for(60)
+    assert "superseded" in read_increments(restored.directory)[0].refusal
+    expected_count = coordinator.account.merged_count if is_in_backup else 1
+    for _ in range(2):
+        coordinator.restore_backup(backup)
+        restored.restart_after_crash()
+        restored.skip_time(3_600)
+        restored.run_for(60)
+        assert (coordinator.account.merged_count, restored.status.pending_sequence) == (expected_count, None)
+
+
 def test_clone_never_reveals_its_second_noise(store, coordinator, tmp_path):
     store.serve_customers(4)
     store.client.close()

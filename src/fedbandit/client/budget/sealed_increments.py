@@ -11,6 +11,7 @@ from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.messages import Acknowledgement, Grant
+from fedbandit.protocol.refusals import RefusalCode
 
 PAGE_ROW_COUNT = 128
 
@@ -43,6 +44,12 @@ class SealedIncrement(msgspec.Struct, array_like=True):
     @property
     def digest(self) -> bytes:
         return compute_digest(self.sealed_bytes)
+
+    @property
+    def may_be_merged(self) -> bool:
+        """Whether a restore can have lost it. Another copy of the store may have had its only acknowledgement."""
+        is_superseded = self.granted_epoch > 0 and (self.refusal or "").startswith(RefusalCode.SUPERSEDED.value)
+        return self.acknowledgement is not None or self.state is IncrementState.ACKNOWLEDGED or is_superseded
 
     def check_answer(self, answer: Grant | Acknowledgement) -> None:
         if (answer.sequence, answer.digest) != (self.sequence, self.digest):

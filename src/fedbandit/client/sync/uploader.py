@@ -92,7 +92,7 @@ class Uploader:
             self.acknowledgement_count += sealed.acknowledgement is not None
             if sealed.acknowledgement is not None:
                 self._highest_acknowledgement = sealed.acknowledgement
-            elif sealed.state is not IncrementState.REFUSED:
+            elif sealed.state in (IncrementState.SEALED, IncrementState.GRANTED):
                 self.pending = sealed
         self.resends = self._read_resends(self._progress.settled_sequence, self.epoch)
         """The first of the acknowledged increments that the current epoch may lack. Empty only if there is none."""
@@ -349,7 +349,7 @@ class Uploader:
         resends = (
             sealed
             for sealed in self._increments.iterate_increments(after_sequence)
-            if sealed.acknowledgement is not None and sealed.settled_epoch < epoch
+            if sealed.may_be_merged and sealed.settled_epoch < epoch
         )
         return list(itertools.islice(resends, 2 * MAX_INCREMENTS_PER_RESEND))
 
