@@ -10,6 +10,7 @@ An independent tester (a model) read the code behind the promises about gateways
 | A store whose disk hangs asked one URL for recalls, also if that was a revoked or draining gateway | By reading: a 503 starts no hedge | Each failure moves to the next URL |
 | `status --wait` took a gateway for connected for 1 s after its exit | The documented rolling upgrade restarted the next gateway after 1.2 s, where a start took 7 s | A link that closes tells the core |
 | Holds outlast a replica's restart, so their witnesses did not reach a rolled-back log | By reading: the gateway went on with heartbeats | A query whose revision is ahead of the state ends its holds |
+| `certificates finish-rotation` ignored gateways with the old authority's certificate, which a new `store.toml` rejects | The command succeeded, and `status` showed nothing | It refuses until each gateway reports its newest certificate |
 
 ## Which URLs to keep
 
@@ -25,6 +26,7 @@ A store that was offline while all the URLs that it knows were retired still nee
 ## What held
 
 Behind a gateway, on real processes: changed tags, moves and revocations between recalls 0.6 s apart, also while the gateway was paused or its replica
-killed; stores of 0.3.0 on a log of 0.3.0, through recalls and a restore; and a rotation of the authority without a restart of the gateway.
+killed; and stores of 0.3.0 on a log of 0.3.0, through recalls and a restore. Of 400,000 mutated requests, none raised an error that would end a link.
+A fault run through three gateways, with distributed privacy, restores and two workers each (seed 3301), had no violation in 72 faults.
 
 The fault runs' models have about 500 bytes, so none had passed the links' caches, which start at 2,500. The harness now lowers that threshold.

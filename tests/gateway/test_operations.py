@@ -7,6 +7,7 @@ import shlex
 import shutil
 import signal
 import ssl
+import time
 from pathlib import Path
 
 import pytest
@@ -126,3 +127,20 @@ def test_gateway_directory_follows_replicas_and_certificates(tmp_path):
     assert set(map(str, (config := load_gateway_config(path)).replicas)) == expected_addresses
     assert b"lb.example.com" in ssl.PEM_cert_to_DER_cert(Path(config.certificate_path).read_text())
     assert {each.name for each in path.parent.iterdir()} == {"gateway.toml", "ca.crt", "server.crt", "server.key"}
+
+
+@pytest.mark.slow
+def test_rotation_of_the_authority_is_not_finished_while_a_gateway_has_its_previous_certificate(tmp_path):
+    with run_chain(tmp_path) as chain, run_gateways(chain.deployment) as gateways:
+        time.sleep(1)  # Certificates expire on whole seconds.
+        chain.run_command("certificates", "rotate-authority")
+        chain.restart_replicas([0])
+        chain.run_command("status", "--wait", 120)
+        assert "gateway-1" in chain.run_command("certificates", "finish-rotation", exit_code=1)
+        gateways.stop_replica(0)
+        gateways.start_replica(0)
+        gateways.wait_until_ready()
+        chain.run_command("certificates", "finish-rotation")
+        chain.run_command("stores", "write-configs")
+        with open_store_at(chain, "001", gateways.configs[0].url) as store:
+            upload_increments(store)

@@ -4,6 +4,7 @@ Invariant: a replica's certificate verifies against every authority that a store
 signs its successor, and the replicas send those cross certificates after their own.
 """
 
+from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,7 @@ from cryptography import x509
 
 from fedbandit.admin.client import ServiceClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory
-from fedbandit.admin.health import probe_replicas
+from fedbandit.admin.health import ReplicaReport, combine_gateways, probe_replicas
 from fedbandit.protocol.errors import InputError
 from fedbandit.replication import certificates
 from fedbandit.server.config import load_replica_config
@@ -87,18 +88,30 @@ class Authority:
         self.renew_certificates()
 
     def distrust_predecessors(self, client: ServiceClient[Any]) -> None:
-        """Trust only the current authority, once every replica presents a certificate from it."""
+        """Trust only the current authority, once every replica and gateway presents a certificate from it."""
         if not self._chain_path.exists():
             raise InputError("there is no rotation to finish; run `fedbandit certificates rotate-authority` first")
         config = msgspec.structs.replace(client.config, ca_certificate=self._credential.certificate_pem.decode())
-        for report in probe_replicas(type(client)(config)):
+        for report in (reports := probe_replicas(type(client)(config))):
             if report.status is None:
                 raise InputError(
                     f"{report.url} does not answer with a certificate from the new authority ({report.error}); "
                     "copy its directory to its host and restart it first"
                 )
+        self._check_gateway_certificates(reports)
         certificates.write_bundle(self._bundle_path, [self._credential.certificate])
         self.renew_certificates()
+
+    def _check_gateway_certificates(self, reports: Sequence[ReplicaReport]) -> None:
+        """The operator may not reach a gateway, so the expiry that it reports identifies its certificate."""
+        expiries_s = {each.name: each.certificate_expiry_s for each in combine_gateways(reports)}
+        for config in map(load_gateway_config, find_gateway_configs(self._directory.path)):
+            expiry = certificates.read_validity(Path(config.certificate_path), Path(config.ca_path)).end
+            if expiries_s.get(config.name, expiry.timestamp()) != expiry.timestamp():
+                raise InputError(
+                    f"the gateway {config.name} is not connected with its newest certificate; "
+                    "copy its directory to its host and restart it first, or remove it"
+                )
 
     def _read_chain(self) -> list[x509.Certificate]:
         return certificates.read_bundle(self._chain_path) if self._chain_path.exists() else []
