@@ -27,7 +27,7 @@ from tests.faults.lifecycle.procedures import Host, Operator, ProcedureError
 from tests.faults.lifecycle.steps import GATEWAY_NAMES, Lifecycle
 from tests.faults.operator_faults import open_session, record_state
 from tests.faults.report import publish_report
-from tests.faults.run import RunOptions, start_stores
+from tests.faults.run import FAULTS, RunOptions, start_stores
 from tests.faults.store_process import Load
 
 logger = logging.getLogger(__name__)
@@ -129,6 +129,7 @@ def run_lifecycle(options: RunOptions, directory: Path) -> dict:
 @click.option("--gateways", "gateway_count", type=click.IntRange(1, len(GATEWAY_NAMES)), default=len(GATEWAY_NAMES))
 @click.option("--privacy", "privacy_mode", type=click.Choice(["local", "distributed"]), default=RunOptions.privacy_mode)
 @click.option("--restores", "has_restores", is_flag=True, help="Also restore old backups, until the finalization.")
+@click.option("--fault", "fault_names", type=click.Choice(FAULTS), metavar="NAME", multiple=True, help="Between steps.")
 @click.option("--directory", "parent_directory", type=click.Path(exists=True), help="For files. Default: TMPDIR.")
 @click.option("--json", "json_path", type=click.Path(dir_okay=False, path_type=Path), help="Write the report here.")
 def main(parent_directory: str | None, json_path: Path | None, **options) -> None:
