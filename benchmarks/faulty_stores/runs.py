@@ -88,7 +88,8 @@ class _Chain(FederatedLearner):
 
     def run_step(self, step: Step) -> None:
         if self._has_faulty_stores and (estimate := self.coordinator.estimate):
-            self._faulty_stores.record_demands(estimate.request.demands, estimate.fit.offers.numbers, step.start_s)
+            model = estimate.models[0]
+            self._faulty_stores.record_demands(model.demands, model.offer_numbers, step.start_s)
             rates = step.customers.rates.mean(axis=0)
             revenues = rates * self._campaign.offer_value * step.active
             while self._next_upload_s <= step.start_s:

@@ -170,8 +170,9 @@ class FaultyStores:
             "longest-run": lottery.MAX_RUN_LENGTH,
             "maximum": MAX_DECISION_COUNT,
         }[fault.decisions]
+        costs = np.array([split_cost(self._budget, names_level) for names_level in (False, True)])
         rows["count_cost"], rows["sum_cost"] = {
-            "honest": split_cost(self._budget),
+            "honest": costs[(lottery.get_slot_levels(rows["slot_id"]) >= 0).astype(int)].T,
             "minimum": (1, 1),
             "maximum": (self._budget // 2, self._budget // 2),
         }[fault.costs]
