@@ -8,8 +8,8 @@ from fedbandit.client.decisions.open_decisions import BLOCK_ENTRY_COUNT, MAX_ENT
 from fedbandit.protocol.clock import DAY_S
 
 STEP_PADDING_REAL_S = 0.05
-STEP_PADDING_PER_OFFER_REAL_S = 2e-5
-"""With `STEP_PADDING_REAL_S`, at least three times a snapshot that refreshes the learner."""
+STEP_PADDING_PER_OFFER_REAL_S = 4e-5
+"""With `STEP_PADDING_REAL_S`, at least three times a snapshot that refreshes a learner with match levels."""
 VIEW_PADDING_REAL_S = 0.05
 VIEW_PADDING_PER_OFFER_REAL_S = 4e-5
 """Added for a view, which is decoded, and refreshes the learner once for its recalls and once for itself."""
