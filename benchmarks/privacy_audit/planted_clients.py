@@ -70,6 +70,13 @@ class OutcomeTriggerClient(StoreClient):
         return super().run_step()
 
 
+class LevelTriggerClient(StoreClient):
+    """Passes None for a customer without a match, so that the first match decides when the store joins a panel."""
+
+    def select_offer(self, eligible_offer_ids=None, customer_key=None, *, match_levels):
+        return super().select_offer(eligible_offer_ids, customer_key, match_levels=match_levels or None)
+
+
 class RoundingWakeup(Wakeup):
     def wait(self, timeout_s, descriptor):
         super().wait(math.ceil(timeout_s * 1000) / 1000, descriptor)

@@ -2,7 +2,7 @@
 
 The adversary is a server. It knows both histories and all of the store's random numbers except the noise, and asks for
 the whole budget, with fresh keys also for a renewal every second. In one history the customer is eligible and redeems,
-and in the other is never eligible.
+and in the other is never eligible, or never has the match level that the server names.
 A server can subtract its own noise, so under distributed privacy an adversarial one adds none.
 """
 
@@ -23,6 +23,7 @@ from fedbandit import StoreClient
 from fedbandit.coordinator.aggregation.batches import ClosedBatch
 from fedbandit.coordinator.state.commands import CloseCohorts, Cohort
 from fedbandit.coordinator.state.genesis import decode_state
+from fedbandit.learning.view.demand import FIRST_LEVEL_INDEX
 from fedbandit.privacy.budget import convert_to_epsilon
 from fedbandit.privacy.noise import Sampler
 from fedbandit.protocol.catalogue import Catalogue, Offer
@@ -80,6 +81,10 @@ class Scenario:
     disrupt_store: Callable[[Store, Backup], None] | None = None
     """Runs after each increment."""
     plant_bug: Callable[[pytest.MonkeyPatch], None] | None = None
+    named_level: int | None = None
+    """If set, the customer is always eligible, and has this level for all offers or for none."""
+    first_matched_round: int = 1
+    """From this round on, every second other customer has that level too."""
 
 
 @dataclass(frozen=True)
@@ -122,6 +127,9 @@ UPGRADED_REGULAR = replace(REGULAR, disrupt_store=upgrade_store)
 REPLAYED_CHECKOUT = replace(
     ONE_CHECKOUT, increment_count=3, has_fresh_keys=True, disrupt_store=restore_store_and_hide_grants
 )
+MATCHED_CHECKOUT = replace(ONE_CHECKOUT, named_level=3)
+MATCHED_REGULAR = replace(REGULAR, named_level=3)
+FIRST_MATCH = replace(REPEAT_CUSTOMER, increment_count=1, named_level=3, first_matched_round=3, has_faults=False)
 DISHONEST_COORDINATOR = replace(ONE_CHECKOUT, honest_servers=("aggregator",))
 DISHONEST_AGGREGATOR = replace(ONE_CHECKOUT, honest_servers=("coordinator",))
 COLLUDING_SERVERS = replace(ONE_CHECKOUT, honest_servers=())
@@ -134,16 +142,33 @@ def create_outcomes(checkout_count: int, seed: int) -> list[dict[str, bool]]:
     return [{each: random_source.random() < REDEMPTION_RATE for each in OFFER_IDS} for _ in range(checkout_count)]
 
 
+def create_level_options(scenario: Scenario, is_matched: bool) -> dict[str, dict[str, int]]:
+    if scenario.named_level is None:
+        return {}
+    return {"match_levels": dict.fromkeys(OFFER_IDS, scenario.named_level) if is_matched else {}}
+
+
 def serve_round(store: Store, scenario: Scenario, round_index: int, is_eligible: bool) -> None:
     # Without a key, the customer has one checkout: the store's first shared decision.
     is_present = scenario.customer_key is not None or round_index == FIRST_SHARED_ROUND
     for index, outcomes in enumerate(create_outcomes(scenario.checkouts_per_round, scenario.outcome_seed)):
         if is_present and index in scenario.customer_indexes:
-            decision = store.client.select_offer(None if is_eligible else (), scenario.customer_key)
+            eligible_offer_ids = None if is_eligible or scenario.named_level is not None else ()
+            options = create_level_options(scenario, is_matched=is_eligible)
+            decision = store.client.select_offer(eligible_offer_ids, scenario.customer_key, **options)
             store.client.record_outcome(decision.decision_id, True)
         else:
-            decision = store.client.select_offer(None, f"{round_index}-{index}" if scenario.has_fresh_keys else None)
+            customer_key = f"{round_index}-{index}" if scenario.has_fresh_keys else None
+            options = create_level_options(scenario, round_index >= scenario.first_matched_round and index % 2 == 1)
+            decision = store.client.select_offer(None, customer_key, **options)
             store.client.record_outcome(decision.decision_id, outcomes[decision.offer_id])
+
+
+def publish_demand(coordinator: Coordinator, scenario: Scenario) -> None:
+    coordinator.publish_demand(
+        demand_fields={"slot_exponent": 2, "wait_s": np.full(len(OFFER_IDS), 2.5)},
+        demand_index=0 if scenario.named_level is None else FIRST_LEVEL_INDEX + scenario.named_level,
+    )
 
 
 def run_rounds(store: Store, scenario: Scenario, is_eligible: bool) -> None:
@@ -156,9 +181,12 @@ def run_rounds(store: Store, scenario: Scenario, is_eligible: bool) -> None:
         if scenario.disrupt_store and increment_count > disrupted_count and status.pending_sequence is None:
             disrupted_count = increment_count
             scenario.disrupt_store(store, backup)
+        if round_index == scenario.first_matched_round > 1:  # A store that has had no levels waits for a new model.
+            publish_demand(coordinator, scenario)
         serve_round(store, scenario, round_index, is_eligible)
         if scenario.disrupt_store and round_index == FIRST_SHARED_ROUND:
             store.run_for(1)
+            assert store.client._decider.unsealed_count, "the backup must hold unsealed shared decisions"
             directory = shutil.copytree(store.directory, store.directory.with_name("backup"))
             backup = Backup(directory, coordinator.create_backup())
         store.link.lost_reply_paths = {PATHS[round_index % 2]} if scenario.has_faults and round_index < 5 else set()
@@ -173,7 +201,7 @@ def run_history(
 ) -> Observation:
     renewal_ms = 1_000 if scenario.has_fresh_keys else None
     coordinator = Coordinator(ManualClock(), catalogue=CATALOGUE, renewal_ms=renewal_ms, upload_interval_s=0)
-    coordinator.publish_demand(demand_fields={"slot_exponent": 2, "wait_s": np.ones(len(OFFER_IDS))})
+    publish_demand(coordinator, scenario)
     client_class = limit_increment_cost(
         client_class, BUDGET // (1 if scenario.has_fresh_keys else scenario.increment_count)
     )

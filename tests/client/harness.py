@@ -129,12 +129,13 @@ class Coordinator:
         response = answer_request(self.machine.state, request)
         return response.status, response.body
 
-    def publish_demand(self, download_interval_s=30.0, demand_fields=None, **prior_fields):
+    def publish_demand(self, download_interval_s=30.0, demand_fields=None, demand_index=0, **prior_fields):
         """Ask every store for 8 shared decisions of every offer in every slot, unless `demand_fields` differ."""
         ones = np.ones(len(OFFER_IDS))
         demand = replace(Demand(1.0, 1.0, 4, len(ones), 600.0, ones, 7.4 * ones, 10 * ones), **(demand_fields or {}))
         prior = replace(create_default_prior(ones, np.nan * ones, self.clock.true_s), **prior_fields)
-        model = encode_model(SegmentModel(np.arange(len(ones)), prior, (demand,), download_interval_s))
+        demands = *[replace(demand, panel_probability=0.0, final_probability=0.0)] * demand_index, demand
+        model = encode_model(SegmentModel(np.arange(len(ones)), prior, demands, download_interval_s))
         self.publish_estimates(model)
 
     def publish_estimates(self, model):

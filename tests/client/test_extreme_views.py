@@ -4,15 +4,23 @@ Nor does a demand or a catalogue make a request depend on outcomes, or lift a li
 """
 
 import numpy as np
+import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
 
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.learning.store.sharing import MAX_SHARED_FRACTION, SHARED_DECISION_BURST
-from fedbandit.learning.view.demand import MAX_RUN_COUNT, MAX_SLOT_EXPONENT, MAX_WAIT_S
+from fedbandit.learning.view.demand import (
+    FIRST_LEVEL_INDEX,
+    MAX_DEMAND_COUNT,
+    MAX_RUN_COUNT,
+    MAX_SLOT_EXPONENT,
+    MAX_WAIT_S,
+)
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_FACTOR_COUNT
 from fedbandit.protocol.catalogue import Offer
-from tests.client.harness import OFFER_IDS, Coordinator, ManualClock, Store
+from fedbandit.protocol.limits import MATCH_LEVEL_COUNT
+from tests.client.harness import OFFER_IDS, START_S, Coordinator, ManualClock, Store
 
 PRIOR_SIZE = len(OFFER_IDS)
 
@@ -42,6 +50,10 @@ priors = st.fixed_dictionaries(
         "level_variance": st.sampled_from([0.0, 10.0]),
         "drift_variance_per_day": st.sampled_from([0.0, 1.0]),
         "rise_hazard_per_day": st.sampled_from([0.0, 1.0]),
+        "level_counts": draw_rows(2 * MATCH_LEVEL_COUNT, 2 * MATCH_LEVEL_COUNT, 0.0, 0.02, 1e9).map(
+            lambda rows: rows.reshape(2, MATCH_LEVEL_COUNT, PRIOR_SIZE)
+        ),
+        "demand_index": st.sampled_from([0, 0, FIRST_LEVEL_INDEX - 1, FIRST_LEVEL_INDEX, MAX_DEMAND_COUNT - 1]),
     }
 )
 demands = st.fixed_dictionaries(
@@ -54,6 +66,8 @@ demands = st.fixed_dictionaries(
         "weight": draw_columns(100.0, 0.5, 0.0),
         "run_length": draw_columns(1.0, 20.0, 1e5),
         "wait_s": draw_columns(1e9, 0.0),
+        "round_start_s": st.sampled_from([None, None, 0.0, START_S, START_S + 80, 1e11]),
+        "min_unspent_share": st.sampled_from([0.0, 1.0]),
     }
 )
 catalogues = st.tuples(
@@ -69,7 +83,9 @@ catalogues = st.tuples(
 )
 
 
-def list_exchanges(directory, views, redeemed):
+def list_exchanges(directory, views, redeemed, has_levels):
+    """The customers who redeem have the highest level, and the others level 0."""
+    options = {"match_levels": dict.fromkeys(OFFER_IDS, redeemed * (MATCH_LEVEL_COUNT - 1))} if has_levels else {}
     coordinator = Coordinator(ManualClock())
     store = Store(coordinator, directory, create_planner=lambda: None, sampler=lambda values, cost: [1] * len(values))
     for prior_fields, demand_fields, offers in views:
@@ -77,7 +93,9 @@ def list_exchanges(directory, views, redeemed):
         coordinator.publish_demand(demand_fields=demand_fields, **prior_fields)
         store.client.request_sync()
         for _ in range(3):
-            store.serve_customers(20, redeemed=redeemed)
+            store.serve_customers(10, redeemed=redeemed, **options)
+            for index in range(10):
+                store.serve_customers(1, customer_key=f"{store.clock.true_s}-{index}", redeemed=redeemed, **options)
             store.run_for(5)
         store.skip_time(60)
         store.restart_after_crash()
@@ -87,22 +105,27 @@ def list_exchanges(directory, views, redeemed):
 
 
 @settings(max_examples=20, phases=[Phase.generate])
-@given(st.lists(st.tuples(priors, st.none() | demands, catalogues), min_size=2, max_size=4))
-def test_requests_do_not_depend_on_outcomes_under_extreme_views(tmp_path_factory, views):
-    one, other = (list_exchanges(tmp_path_factory.mktemp("state"), views, each) for each in (False, True))
+@given(st.lists(st.tuples(priors, st.none() | demands, catalogues), min_size=2, max_size=4), st.booleans())
+def test_requests_do_not_depend_on_outcomes_or_levels_under_extreme_views(tmp_path_factory, views, has_levels):
+    one, other = (list_exchanges(tmp_path_factory.mktemp("state"), views, each, has_levels) for each in (False, True))
     assert one == other
 
 
-def test_largest_demand_stays_within_the_share_of_checkouts(tmp_path):
+@pytest.mark.parametrize(("demand_index", "has_rounds"), [(0, False), (0, True), (FIRST_LEVEL_INDEX, False)])
+def test_largest_demand_stays_within_the_share_of_checkouts(tmp_path, demand_index, has_rounds):
     coordinator = Coordinator(ManualClock())
     store = Store(coordinator, tmp_path, create_planner=lambda: None)
     for round_index in range(12):
-        coordinator.publish_demand(demand_fields={"run_length": np.full(len(OFFER_IDS), 1e5)})
+        fields = {"run_length": np.full(len(OFFER_IDS), 1e5)}
+        if has_rounds:  # Each view also extends the open plan's first run.
+            lengths = np.full(len(OFFER_IDS), 10 * 2.5**round_index)
+            fields = {"run_length": lengths, "round_start_s": store.clock.true_s, "wait_s": 60 * np.ones_like(lengths)}
+        coordinator.publish_demand(demand_fields=fields, demand_index=demand_index)
         store.client.request_sync()
         for _ in range(2):
             store.run_for(5)
             for index in range(500):
-                store.serve_customers(1, customer_key=f"{store.clock.true_s}-{index}")
+                store.serve_customers(1, customer_key=f"{store.clock.true_s}-{index}", match_levels={})
         store.run_for(1)
         if round_index % 4 == 3:
             store.restart_after_crash()

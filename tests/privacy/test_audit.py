@@ -56,23 +56,30 @@ def compute_exact_loss(name):
         "restored-regular",
         "upgraded-regular",
         "replayed-checkout",
+        "matched-checkout",
+        "matched-regular",
+        "first-match",
     ],
 )
 def test_scenario_spends_the_whole_budget_on_the_customer_and_no_more(name):
     assert compute_exact_loss(name) == pytest.approx(1.0)
 
 
-@pytest.mark.parametrize("name", ["uncharged-keys", "early-renewal", "lost-keys", "upgrade", "replay"])
+@pytest.mark.parametrize("name", ["uncharged-keys", "early-renewal", "lost-keys", "upgrade", "replay", "level-charges"])
 def test_planted_bug_in_the_filter_at_least_doubles_the_loss(name):
     assert compute_exact_loss(f"planted-{name}") > 1.99
 
 
-@pytest.mark.parametrize("name", ["one-checkout", "repeat-customer", "dishonest-coordinator", "dishonest-aggregator"])
+@pytest.mark.parametrize(
+    "name", ["one-checkout", "repeat-customer", "first-match", "dishonest-coordinator", "dishonest-aggregator"]
+)
 def test_real_client_stays_within_the_claim(name):
     assert not run_case(create_seeded_cases()[name], 60).exceeds_claim
 
 
-@pytest.mark.parametrize("name", ["planted-private-upload", "planted-outcome-trigger", "planted-collusion"])
+@pytest.mark.parametrize(
+    "name", ["planted-private-upload", "planted-outcome-trigger", "planted-level-trigger", "planted-collusion"]
+)
 def test_planted_fault_is_caught(name):
     assert run_case(create_seeded_cases()[name], 60).exceeds_claim
 
