@@ -164,6 +164,7 @@ A store's floor of the mean outlier probability on every offer was added for K32
 A test's cost grows only with the logarithm of the probability, so smaller probabilities buy little. The threshold for "too large",
 odds of 5%, was chosen on chain 7012, whose largest niche fills 5% of the rows. In closed loop `niche` now costs 1.10 ± 0.02 on
 launch-day and 1.13 ± 0.11 on similar-stores, over six seeds. One seed there had 1.81.
+A search at commit 1f33943, of two generations, found no worse fault on launch-day: 1.12 ± 0.02, and 1.00 ± 0.01 for one store.
 
 ## What remains
 

@@ -54,6 +54,13 @@ def test_precise_evidence_of_immediate_redemptions_gives_narrow_intervals(mean_r
     assert (summary.upper < 1.3 * summary.lower).all()
 
 
+def test_lower_limit_far_below_the_rate_is_zero():
+    rngs = map(np.random.default_rng, range(6))
+    summaries = [summarize_rates(np.full(OFFER_COUNT, 0.2), 5 * HOUR_S, rng, 4 * DAY_S, 30 * DAY_S) for rng in rngs]
+    ratios = np.array([each.lower / each.rate for each in summaries])
+    assert not ((ratios > 0) & (ratios < 1e-3)).any()
+
+
 def test_offer_without_redemptions_reaches_zero_beside_offers_with_narrow_intervals():
     rates = np.array([0.0, 0.04, 0.04, 0.04, 0.04, 0.04])
     summary = summarize_rates(rates, DAY_S, np.random.default_rng(0))

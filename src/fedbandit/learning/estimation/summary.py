@@ -18,6 +18,8 @@ from fedbandit.learning.estimation.rows import Rows
 from fedbandit.learning.view.prior import Prior
 
 _UNCERTAIN_ERROR = 0.1
+_MAX_LOWER_ERROR = np.log(1000)
+"""A lower limit that is further below the rate is 0."""
 MIN_EVIDENCE_TRUST = 0.5
 """An offer or a segment has evidence once the trust of its rows adds up to this."""
 
@@ -79,7 +81,7 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     return summary._replace(
         evidence_time_s=np.where(is_unreported, -np.inf, times_s),
         has_evidence=summary.has_evidence & ~is_unreported,
-        lower=rate * (lower > 0) * np.exp(-lower_error),
+        lower=rate * ((lower > 0) & (lower_error < _MAX_LOWER_ERROR)) * np.exp(-lower_error),
         upper=np.minimum(rate * np.exp(upper_error), 1.0),
         delay_log_sd=delays.class_errors.max(axis=0) / INTERVAL_SD,
     )
