@@ -80,8 +80,10 @@ def fit_levels(rows: Rows, rates: FloatArray, spread: FloatArray, mean_variance:
         # A faulty store's row can be only so far from the others of its cell.
         limit = constants.RESIDUAL_LIMIT * np.sqrt(row_variance + variance.flat[cells] * mean**2)
         count_limit = constants.RESIDUAL_LIMIT * np.sqrt(rows.count_variance + row_counts + (0.2 * row_counts) ** 2)
-        redeemed = np.maximum(sum_cells(weight * np.clip(rows.sums, mean - limit, mean + limit)), 0.0)
-        expected = sum_cells(weight * rates * np.clip(rows.counts, row_counts - count_limit, row_counts + count_limit))
+        counts = np.clip(rows.counts, row_counts - count_limit, row_counts + count_limit)
+        # The sum's limits follow the count, so a false count adds nothing to what a false sum can do.
+        sums = np.clip(rows.sums, rate * counts - limit, rate * counts + limit)
+        redeemed, expected = np.maximum(sum_cells(weight * sums), 0.0), sum_cells(weight * rates * counts)
         expected = np.maximum(expected, 0.3 * sum_cells(weight * rates * row_counts))
         lifts, variance = _infer_lifts(redeemed, expected, lifts, mean_variance)
     return LevelFit(redeemed, expected, lifts, variance, shares)
