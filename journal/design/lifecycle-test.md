@@ -25,3 +25,8 @@ retries or 0.3 s.
 | **An answer within three retries, or else within 2 s** | |
 
 The server must also exit by itself, with code 0, within the unit's 30 s.
+
+## A false violation
+
+A forced start after the growth failed `check_totals`. The harness had recorded the survivor's position in the replicated log, but views
+count on from the embedded log's last one. With that offset added, the same history has no violation.

@@ -19,12 +19,14 @@ from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
 from fedbandit.coordinator.operator_changes.changes import Change, RetireOffers, SetBudgets, UpsertOffers
 from fedbandit.coordinator.state.genesis import decode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.replication.lifecycle import open_log, read_log_offline
 from fedbandit.replication.sqlite_log import DATABASE_NAME
+from fedbandit.replication.state_machine import ReplicatedState
 from tests.faults import events
 from tests.faults.chain import has_small_budget
 from tests.faults.cluster import Replica
@@ -149,9 +151,16 @@ def _restore_backup(system: System, replica: Replica, path: Path, version: ViewV
     _record_epoch(system, version, recovered.epoch)
 
 
+def _read_last_position(replica: Replica) -> int:
+    """As in a view's version. After a growth from one replica, that includes the positions of the embedded log."""
+    items, replicated = asyncio.run(read_log_offline(replica.config.replication)), ReplicatedState(CoordinatorMachine())
+    replicated.restore_snapshot(items[0])
+    return replicated._position_offset + items[-1].position
+
+
 def _force_start(system: System, replica: Replica) -> None:
     _delete_archives(system)
-    position = asyncio.run(read_log_offline(replica.config.replication))[-1].position
+    position = _read_last_position(replica)
     epoch = recovery.force_start(replica.config, open_session(system).changes, _build_options(system)).epoch
     _record_epoch(system, ViewVersion(system.epochs[-1], position), epoch)
 
