@@ -45,6 +45,9 @@ Six seeds of each scenario, which were also used in development, at commit 9da5b
 | `weekly-visits` | 0.99 | 0.96 | 0.86-1.15 | 3.2 |
 | `nightly-imports` | 1.00 | 1.00 | 0.96-1.06 | 1.6 |
 
+A thinner demand then made two tests fail. Without closed rows, a wide jump of a whole class now has a fifth of its former prior,
+which took the widest of 8 last intervals under weekly rotation from 6.7 to 3.4. A lower limit's two errors now add with a correlation of a half.
+
 ## Less noise for nothing
 
 Discrete Laplace noise is geometric below 0, whatever the count. Replacing each sum up to 0 by the mean of such sums, −q / (1 − q),
@@ -82,6 +85,7 @@ On fixed rows the larger, correct variances raised `hard` by 3% to 9%, because s
 
 ## Open problems
 
+- Before closed rows exist, a rate under nightly imports can be several times too high for an hour or two. Its interval is then wide.
 - With a 4-day delay and a 28-day window, intervals are 25 to 60 times wide until the first wait of 12 days ends, and then about 5 times.
   The true errors are under a factor of 1.6, but the same rows arise where customers return weekly, with an error of 5.
 - While the newest rows are held back, the lower limit can be near 0. Under weekly imports that is over half of the time.

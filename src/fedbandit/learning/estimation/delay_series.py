@@ -108,7 +108,9 @@ def fit_classes(cells: Cells, periods: Periods, classes: IndexArray, window_s: F
         CLASS_CURVES.log_shares, np.arange(len(CLASS_CURVES.prior)), cells.log_ages[:, None]
     )
     dynamics, indexes = periods.create_dynamics(steps, constants.CLASS_DELAY_CHANGE_ODDS), periods.find_steps(steps)
-    dynamics = dynamics._replace(stop=dynamics.stop * (np.bincount(steps.cell_steps, cells.log_ages >= 0) > 0))
+    # Most shocks are within the drift, so open rows need more evidence for a wide jump of the whole class.
+    is_closed = np.bincount(steps.cell_steps, cells.log_ages >= 0) > 0
+    dynamics = dynamics._replace(stop=dynamics.stop * is_closed, jump=dynamics.jump / np.where(is_closed, 1, 5))
     priors = CLASS_CURVES.compute_priors(
         window_s[np.unique(classes, return_index=True)[1]][steps.series], constants.HOLD_ODDS
     )

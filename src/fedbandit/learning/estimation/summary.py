@@ -75,7 +75,9 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     # The errors refer to the rates of that fit, which differ from the walks' as far as the delays are uncertain.
     shift = np.log(delays.present_rates / rate.mean(axis=0))
     errors += np.maximum([-shift, shift], 0.0) * np.minimum(errors.max(axis=0) / _UNCERTAIN_ERROR, 1.0)
-    lower_error = np.hypot(np.log(np.maximum(factor, 1 / np.maximum(lower, 1e-9))), errors[0])
+    # A rate that is extrapolated too far also magnifies its rows' noise, so the two errors are correlated.
+    sampling_error = np.log(np.maximum(factor, 1 / np.maximum(lower, 1e-9)))
+    lower_error = np.sqrt(sampling_error**2 + errors[0] ** 2 + sampling_error * errors[0])
     upper_error = np.hypot(np.log(np.maximum(factor, upper)), errors[1])
     is_unreported = _find_unreported_offers(rows, weighted, fit)
     return summary._replace(
