@@ -85,6 +85,8 @@ On fixed rows the larger, correct variances raised `hard` by 3% to 9%, because s
 
 ## Open problems
 
+- If all rates fall to 0.4 or double while redemptions take a day, coverage from day 3 to day 12 after that is only 0.77 or 0.87, over
+  8 seeds of 400 stores. The prior of such jumps does not change that. The likely cause, which was not checked, is that few rows arrive.
 - Before closed rows exist, a rate under nightly imports can be several times too high for an hour or two. Its interval is then wide.
 - With a 4-day delay and a 28-day window, intervals are 25 to 60 times wide until the first wait of 12 days ends, and then about 5 times.
   The true errors are under a factor of 1.6, but the same rows arise where customers return weekly, with an error of 5.
