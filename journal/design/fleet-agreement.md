@@ -29,10 +29,15 @@ Real over simulated. The error is what the simulations' own spread implies for s
 | 40 stores, 6 offers, 10 days, a delay of 6 hours | 3 | 0.83 ± 0.06 | 0.94 ± 0.09 | 0.82 ± 0.15 |
 | That campaign with the demand in rounds, on real clients in one process | 6 | 0.97 ± 0.07 | 1.02 ± 0.07 | 0.94 ± 0.05 |
 | The same without a coordinator, against `local-only` | 6 | 1.01 ± 0.03 | | |
+| 80 stores, 20 offers, 21 days, a delay of 2 days, with the demand in rounds | 1 | 0.96 ± 0.06 | 1.57 ± 0.16 | 0.81 ± 0.14 |
 
-No run shows an optimistic simulator. The third row is a disagreement in the other direction. Most of it is one seed's last third, after
+No run shows that the simulator understates regret. The third row is a disagreement in the other direction. Most of it is one seed's last third, after
 the rotation: 2.5 points against 5.1 ± 0.9. Its cause was not found. The demand has been replaced since, and the fourth row, with the same
-seeds, has 2.21 against 2.21 there. The last row rules out the store's own learner.
+seeds, has 2.21 against 2.21 there. The fifth row rules out the store's own learner.
+
+**Open: in the last row, real stores made more and shorter increments.** The slow test shows the same direction, with 1.2 uploads per store
+against 0.9. Real clients in one process do not, so the accelerated clock is the first suspect: a plan's size follows the store's
+measured rate of checkouts. It has not been traced.
 
 Chains this small gain little from sharing, so the comparison would miss an error that only shows with thousands of stores. The demo
 restarts no store, and every customer is eligible for every offer.

@@ -39,7 +39,7 @@ At full density the launch was still late: in the last run an upload took 31 s.
 ## 12,000 stores on 32 cores
 
 `python -m benchmarks.launch --stores 12000`, three runs of each row on a 32-core AMD EPYC virtual machine with Python 3.12. It ran nothing
-else, but its host had other tenants. Campaigns last 50 s, or 60 s in the last two rows, and the outage comes at 40 or 45 s.
+else, but its host had other tenants. Campaigns last 50 s, or 60 s from the fifth row on, and the outage comes at 40 or 45 s.
 
 | Commit | Time stolen by the host | Uploads after 40 s | An upload, median | Regret per store |
 |---|---|---|---|---|
@@ -49,6 +49,8 @@ else, but its host had other tenants. Campaigns last 50 s, or 60 s in the last t
 | `6e6d502`: batch scheduling | 15% to 45% | 0 | 32 to 58 s | 14.0 |
 | `2efda8c`: rare checkpoints, I/O priority, a later start, a cheaper refresh and lottery | None | 6,085 to 6,519 | 0.33 s | 5.8 to 6.6; simulated 5.1 to 5.5; alone 16.4 |
 | The same with all files in memory (`TMPDIR=/dev/shm`), as a bound | None | 5,913 to 6,562 | 0.31 s | 6.2 to 6.4 |
+| `cde86b2` again, alternating with the next row | None, none, up to 6% | 3,649; 4,192; 1,224 | 2.9; 2.6; 17 s | 7.4; 7.2; 14.6 |
+| `7ce01a7`, which has the changes of `2efda8c` | None, up to 2%, 10% to 15% | 6,100; 6,391; 1,397 | 0.29; 1.3; 20 s | 6.4; 6.7; 12.9 |
 
 | Cause | Evidence | Change |
 |---|---|---|
@@ -59,15 +61,17 @@ else, but its host had other tenants. Campaigns last 50 s, or 60 s in the last t
 | The demo read every process three times to find the replicas' children | By inspection: it runs on the thread that injects the faults | It remembers each process's parent |
 | The refresh took 10 ms with cold caches, and the lottery 0.8 ms every 4 s | 2.3 and 0.1 ms/s | The learner's and the demand's own changes: 4.3 ms per refresh |
 
-The disk no longer matters on a quiet host, as the last row shows. The two contended rows prove nothing about their own changes, and
+The disk no longer matters on a quiet host, as the row in memory shows. There the last changes gain 0.7 per store, and the demo's
+faults, which came 24 s late, are on time. **A contended host still makes the launch late:** I/O wait rises, and stores open thousands of
+connections a second, which suggests that the replicas' fsyncs stall. That was not traced inside them. The two contended rows prove nothing about their own changes, and
 batch scheduling has no measured gain. The last changes were measured together only.
 
-The fleet's excess over the simulator is 0.8 per store, or 2.5 s of the launch. It arises between 12 and 25 s, when 12,000 stores
-apply their first useful view on full cores. The simulator has 11.8 after 900 s, so the full run should have about 12.6, which is
+The fleet's excess over the simulator is about 1.0 per store on a quiet host, or 3 s of the launch. It arises between 12 and 25 s, when 12,000 stores
+apply their first useful view on full cores. The simulator has 11.8 after 900 s, so the full run should have about 12.8, which is
 1.6 times 0.3.0's `centralized` (7.9). That run has not been made. A useful view arrives after 13 to 17 s, and after 12 s in
 the simulator: the first run's length sets that time.
 
-Open: memory rose from 42 to 52 GiB with the new learner and the longer run. In the 6 s after the leader's death the stores opened 120,000
+Open: memory rose from 44 to 52 GiB between `cde86b2` and `2efda8c`, cause unknown. In the 6 s after the leader's death the stores opened 120,000
 connections, ten each.
 
 ## The first runs, simulated

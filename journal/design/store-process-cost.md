@@ -142,6 +142,15 @@ stores, on four shared Xeon cores with cold caches, gave 0.7 ms/s for those comm
 | Also a checkpoint every 5 minutes, and a durable commit every 30 s | Chosen. One fsync in place of three, and none if a view has just synced the log |
 | Also save the learner once per second of its offer count, from 1 to 15 minutes | Chosen. With 600 offers it was half of all bytes |
 
+One store with 600 offers and 2.5 checkouts a second, over 10 minutes against one replica, with both versions running at once:
+
+| | GB a day to the disk | CPU ms/s |
+|---|---|---|
+| 0.3.0 | 1.69 | 4.0 |
+| All three changes, and the new learner | 0.32 | 2.6 |
+
+No other store uploaded, so it got few new models. A launch in a large chain writes more.
+
 Whether a slot commits depends on the time, the checkout count and the journal's health, and on no outcome. The health is judged over two
 slots, because one can be shorter than the journal's interval, and the length of a write would then decide.
 
