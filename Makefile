@@ -33,7 +33,7 @@ test-newest-python: .venv/newest/installed
 	$(BIN)/python tools/install_python.py .venv/newest-python 'python >=3.14'
 	.venv/newest-python/bin/python -m venv --clear .venv/newest
 	.venv/newest/bin/python -m pip install --quiet --constraint requirements.lock --editable . \
-		eventlet gevent hypothesis pytest pytest-timeout pytest-xdist scipy
+		eventlet gevent hypothesis openapi-python-client openapi-spec-validator pytest pytest-timeout pytest-xdist scipy
 	touch $@
 
 # The commands and replicas on the lowest version of each dependency that pyproject.toml allows.
