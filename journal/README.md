@@ -13,6 +13,8 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Late reports in the chain's estimator](design/chain-delays.md)
 - [A demand for late evidence](design/late-demand.md)
 - [The store's learner](design/store-learner.md)
+- [Match levels](design/match-levels.md)
+- [An independent check of the chain's estimator](design/estimator-check.md)
 - [The frozen centralized learner](design/centralized-frozen.md)
 - [The research loop](design/research-loop.md)
 - [The launch on real stores](design/launch-on-real-stores.md)
@@ -55,6 +57,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 ## Replication and serving
 
 - [Gateways](design/gateways.md)
+- [The lifecycle test](design/lifecycle-test.md)
 - [Rolling upgrades, and growth from one replica](design/rolling-upgrades.md)
 - [A view's sections and patches](design/view-sections.md)
 - [Limits on commands](design/command-limits.md)
