@@ -72,6 +72,8 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     # The newest rows may contradict the fitted curves, so their errors are not taken from the last refit.
     delays = fit.delays if fit.delay_row_counts[0] == len(cells) else refit_delays(rows, fit, now_s)
     errors = np.hypot(delays.class_errors, delays.offer_errors)
+    # The walks have extrapolated by the earlier curves, so the lower limit also undoes what those have added.
+    errors[0] = np.maximum(errors[0], np.hypot(fit.delays.class_errors[0], fit.delays.offer_errors[0]))
     # The errors refer to the rates of that fit, which differ from the walks' as far as the delays are uncertain.
     shift = np.log(delays.present_rates / rate.mean(axis=0))
     errors += np.maximum([-shift, shift], 0.0) * np.minimum(errors.max(axis=0) / _UNCERTAIN_ERROR, 1.0)
