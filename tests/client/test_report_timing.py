@@ -9,7 +9,6 @@ from fedbandit.protocol.clock import DAY_S
 from tests.client.report_timing import TIMINGS, Case, Timing, draw_case, run_baseline, run_store
 
 VALUES, RATES = np.array([1.0, 3, 1, 1, 1, 1]), np.array([0.08, 0.01, 0.03, 0.035, 0.04, 0.045])
-UNLUCKY_WEEKENDS = pytest.mark.xfail(raises=AssertionError, reason="one store in 30 explores too much")
 SCENARIOS = {
     **{name: {"timings": [TIMINGS[name]] * 6} for name in ("nightly", "mostly nightly", "weekly")},
     "nightly, after the window": {"timings": [replace(TIMINGS["nightly"], window_s=30.0)] * 6},
@@ -29,7 +28,7 @@ def test_store_serves_its_best_offer_in_the_last_week(tmp_path, name, seed):
     assert run_store(case, tmp_path)[-7:].mean() > 0.93 * RATES[0] * case.checkouts_per_day
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, pytest.param(9, marks=UNLUCKY_WEEKENDS)])
+@pytest.mark.parametrize("seed", [0, 1, 2, 9])
 @pytest.mark.slow
 def test_weekends_with_higher_rates_do_not_erase_the_evidence_of_weekdays(tmp_path, seed):
     rates, factors = np.append(np.linspace(0.02, 0.05, 59), 0.09), (0.5,) * 120 + (2.5,) * 48

@@ -19,6 +19,8 @@ from fedbandit.learning.store.likelihood import TINY, compute_odds, dot_offers, 
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import Table
 
+_TYPICAL_RATE_COUNT = 50.0  # After this many redemptions, later cohorts count a quarter.
+
 
 class History(NamedTuple):
     """The likeliest hypothesis.
@@ -52,7 +54,10 @@ class History(NamedTuple):
 
 
 def estimate_typical_rate(redeemed: Table, expected: Table, dynamics: Dynamics) -> Table:
-    """Return the factor that is common to a store's offers, from their totals."""
+    """Return the factor that is common to a store's offers at the level 1, so from their first evidence."""
+    counts = sum_offers(redeemed)
+    weight = 1.0 / (1.0 + (counts.cumsum(axis=0) - counts) * (1 / _TYPICAL_RATE_COUNT)) ** 2
+    redeemed, expected = (weight * redeemed).sum(axis=0), (weight * expected).sum(axis=0)
     size = 1.0 / dynamics.store_variance
     pooled_rate = (sum_offers(redeemed) + size) / (sum_offers(expected) + size)
     weight = 1.0 / (1.0 + expected * pooled_rate * dynamics.usual_variance)
@@ -60,7 +65,7 @@ def estimate_typical_rate(redeemed: Table, expected: Table, dynamics: Dynamics) 
 
 
 def filter_cohorts(redeemed: Table, expected: Table, dynamics: Dynamics, parameters: StoreParameters) -> History:
-    typical_rate = estimate_typical_rate(redeemed.sum(axis=0), expected.sum(axis=0), dynamics)
+    typical_rate = estimate_typical_rate(redeemed, expected, dynamics)
     beam, stores, steps = Beam(expected, typical_rate, dynamics, parameters), np.arange(redeemed.shape[1]), []
     levels = np.ones((len(redeemed) + 1, len(stores), 1), np.float32)
     probabilities = np.repeat(beam.offers[PROBABILITY, :1], len(redeemed), axis=0)
