@@ -171,6 +171,9 @@ def test_late_redemptions_teach_the_learner(store):
     for decision in decisions[2::12]:
         store.client.record_outcome(decision.decision_id, True)
     store.skip_time(HOUR_S)
+    assert store.client._decider._learner.rates["cheese"] == pytest.approx(50 / 200, rel=0.1)
+    # The others may have been unredeemable three days ago, so each gets a short test.
+    assert sum(store.client.select_offer().offer_id == "cheese" for _ in range(100)) > 80
     assert list_ranking(store)[0] == "cheese"
 
 

@@ -14,7 +14,7 @@ class StoreParameters(NamedTuple):
     horizon_scale: float = 0.6  # Of the horizon in that z-score.
     drift_horizon_scale: float = 0.5  # The drift, over the posterior's variance, that ends the horizon.
     test_scale: float = 0.065  # The inverse of the expected redemptions that a test of a rise or a fall costs.
-    return_scale: float = 2.0  # Multiplies the gain from testing whether an episode has ended.
+    return_scale: float = 2.5  # Multiplies the gain from testing whether an episode has ended.
     rival_scale: float = 100.0  # The same for a test of the rival whose outcomes are late, and which must start early.
     probe_scale: float = 0.22  # The log odds that one awaited redemption takes from that test.
     outage_rise_s: float = 2500.0  # A rise's probability in a long outage times its duration. Local events cut links.
@@ -26,7 +26,7 @@ class StoreParameters(NamedTuple):
     # An offer's changes.
     excess_drift_per_day: float = 0.004  # The scale of a store's drift beyond the view's.
     filter_variance: float = 0.3  # The least variance of a usual rate's prior, so that a wrong view is no episode.
-    initial_episode_probability: float = 0.08  # Of an offer, and of the level.
+    initial_episode_probability: float = 0.12  # Of an offer, and of the level.
     initial_episode_rate: float = 0.08  # The prior mean of such an episode's rate, over the usual rate's.
     episode_rate: float = 0.5  # The same for a later episode.
     episode_hazard_per_day: float = 0.006

@@ -26,6 +26,7 @@ _MIN_VARIANCE = 1e-5
 _MIN_EXPOSURE_PER_REDEMPTION = 0.1  # A redemption's decision may have been counted in another cohort.
 _MAX_DRIFT_OPEN_SHARE = 0.03
 _PRESENT_LEVEL_EXPONENT = 8
+_OUTLIER_SQUARE = 10.0
 _MIN_DELAY_MEMORY_S = 12 * HOUR_S
 _OPEN_MEAN_DELAY_COUNT = 4.0  # Reports may also arrive after a window that is too short.
 
@@ -134,6 +135,7 @@ class _Refresher:
         interval_counts = np.maximum(
             self._ages.half_span_s[..., None] * (2 / HOUR_S / cohorts.MAX_REFRESH_HOUR_COUNT), 1.0
         )
+        outlier_variance = _OUTLIER_SQUARE * self._view.outlier_probability  # It keeps an outlier out of the level.
         return Dynamics(
             interval_s=interval_s,
             variance=self._drift_per_s * interval_s + step_share * (step - level_step) ** 2,
@@ -143,7 +145,7 @@ class _Refresher:
             straddle_shares=np.minimum(
                 (sum_offers(self._exposure) / interval_counts + 1.0) / (self._exposure + 1.0), 1.0
             ),
-            usual_variance=np.maximum(variance, parameters.filter_variance),
+            usual_variance=np.maximum(variance, parameters.filter_variance) + outlier_variance,
             store_variance=loadings[:, 0, :1] ** 2,
             zero_probability=priors.zero_probability[slots] * compute_odds(-redeemed.sum(axis=0)),
             first_cohort=cohorts.count_unused_cohorts(self._schedule),
