@@ -9,7 +9,6 @@ from fedbandit.protocol.clock import HOUR_S
 from tests.client.harness import Coordinator, FakeLink, ManualClock, SnapshotClient
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="migrated redemptions without delays look censored")
 @pytest.mark.parametrize("release_version, released_files", [("0.1.0", "etcd")], indirect=["released_files"])
 def test_offer_with_a_long_window_keeps_its_rate(released_files):
     """It has 51 redemptions of 1,004 decisions."""
@@ -17,7 +16,6 @@ def test_offer_with_a_long_window_keeps_its_rate(released_files):
         assert store._decider._learner.rates["cheese"] < 0.2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="single refreshes give several times the rates")
 @pytest.mark.parametrize("release_version, released_files", [("0.1.0", "etcd")], indirect=["released_files"])
 @pytest.mark.parametrize("seed", range(3))
 def test_rate_stays_near_the_truth_after_redemptions_became_fewer_and_later(released_files, seed):
