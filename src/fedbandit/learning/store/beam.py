@@ -27,6 +27,8 @@ HAZARD_PER_S = 5  # That this episode ends.
 LEVEL, _VARIANCE, SCORE = range(3)  # The score is the log odds against the first hypothesis.
 _FALL_COUNT = 3
 _JUMP_SQUARE = 4  # Of the log of the jump into the last cohort.
+_RISE = 5  # That log, if the jump is a rise.
+_SPIKE_PENALTY = 12.0  # In log odds, of a rise by a factor of e that is undone in the next cohort.
 _NEGLIGIBLE_SQUARE = 0.03  # Of a difference between two levels.
 _LOG_JUMP_RANGE = -1.0, 2.0
 _MIN_LEVEL = _MIN_VARIANCE = 1e-4
@@ -49,12 +51,14 @@ class Beam:
         self.offers[3] = self._prior[3] * (parameters.episode_rate / parameters.initial_episode_rate - 1.0)
         self.offers[PROBABILITY] = probability = np.minimum(dynamics.zero_probability + initial, 1.0)
         self.offers[HAZARD_PER_S] = parameters.return_hazard_per_day / DAY_S * (initial / probability) ** 2
-        self.level = np.zeros((5, 2, shape[0], 1), np.float32)
+        self.level = np.zeros((6, 2, shape[0], 1), np.float32)
         self.level[LEVEL], self.level[SCORE, 1] = 1.0, -MAX_LOG_ODDS
 
         # A jump falls within a cohort, in which some offers were served before it and others after it.
         self._straddle_scales = parameters.straddle_scale * dynamics.straddle_shares
         self._step_scales = self._straddle_scales.min(axis=2, keepdims=True)
+        is_short = (self._step_scales >= parameters.straddle_scale * 0.99) & (dynamics.open_shares[:-1] <= 0.0)
+        self._spike_penalties = is_short * np.float32(_SPIKE_PENALTY)
         interval_days, is_served = dynamics.interval_s * (1 / DAY_S), sum_offers(expected) > 0.0
         self._onset = -np.expm1(interval_days * -parameters.episode_hazard_per_day)
         self._rise_odds = interval_days * parameters.level_rise_hazard_per_day + TINY
@@ -110,8 +114,8 @@ class Beam:
 
     def _branch_level(self, cohort: int, redeemed: Table, predicted: Table, offer_variance: Table) -> Table:
         """Return `level` with an axis for the branch after the first. Its score lacks the likelihood of `redeemed`."""
-        level, variance, score, fall_count, jump_square = self.level
-        parameters, branches = self._parameters, np.zeros((5, 2, *level.shape), np.float32)
+        level, variance, score, fall_count, jump_square, rise = self.level
+        parameters, branches = self._parameters, np.zeros((6, 2, *level.shape), np.float32)
         mean, prior_variance = np.array([level, np.maximum(level, 1.0)]), branches[_VARIANCE]
         variance = variance + self._dynamics.level_variance[cohort] + jump_square * self._step_scales[cohort - 1]
         prior_variance[0], prior_variance[1] = np.maximum(variance, _MIN_VARIANCE), 1 / parameters.jump_size
@@ -133,6 +137,10 @@ class Beam:
         branches[SCORE, 1] += np.log(np.where(is_fall, fall_odds, self._rise_odds[cohort]))
         branches[_FALL_COUNT, 0], branches[_FALL_COUNT, 1] = fall_count, fall_count + is_fall
         branches[_JUMP_SQUARE, 1] = clip_values(log_jump, *_LOG_JUMP_RANGE) ** 2
+        # A spike in one short, closed cohort is rather an offer that is good and was served alone.
+        undone = np.minimum(np.maximum(np.log(level / branches[LEVEL]), 0.0), rise)
+        branches[SCORE] -= undone**2 * self._spike_penalties[cohort - 1]
+        branches[_RISE, 1] = np.maximum(log_jump, 0.0)
         return branches
 
     def _select_branches(self, branches: Table) -> IndexArray:
