@@ -144,6 +144,12 @@ def test_busy_store_returns_to_its_leader_after_a_stock_out():
     assert store.serve_checkouts(40_000, interval_s=0.5)[-10_000:].mean() > 0.9
 
 
+def test_index_rules_out_a_rise_if_the_rate_is_between_the_old_one_and_the_rise():
+    index_row = {"successes": 3.0, "trials": 60.0, "rise_odds": 50.0, "rise_rate": 1.0, "rise_log_ratio": np.log(20)}
+    others = {"pending_count": 0.0, "horizon": 1e5, "maturity": 1.0, "fall_odds": 0.0, "parameters": parameters.STORE}
+    assert compute_index(new_count=300.0, new_redeemed=100.0, **index_row, **others) < 0.5
+
+
 def create_precise_model(rates, time_s, **prior_fields):
     prior = dataclasses.replace(
         create_default_prior(np.ones(len(rates)), np.array(rates), time_s),

@@ -8,6 +8,7 @@ FALL_RATIO = 0.1
 FALL_LOG_RATIO = -2.302585092994046
 _E = 2.718281828459045
 _MAX_EXPONENT = 60.0
+_MAX_BODY_ADVANTAGE = 15.0
 
 
 def compute_index(
@@ -38,6 +39,10 @@ def compute_index(
     body = rate + bonus * (1.0 + bonus / rate)
     # New decisions count against a rise at once, so that a test waits for its outcomes.
     rise_exponent = new_redeemed * rise_log_ratio - new_count * (rise_rate - old_rate)
+    # A rate between the old one and the rise would confirm the rise for ever, so it must fit about as well as the body.
+    log_ratio = rise_log_ratio - 32.0 * ((rate / old_rate) ** 0.03125 - 1.0)
+    misfit = rise_exponent - (new_redeemed * log_ratio - new_count * (rise_rate - rate) + _MAX_BODY_ADVANTAGE)
+    rise_exponent = rise_exponent - 0.5 * (misfit + abs(misfit))
     fall_exponent = new_redeemed * FALL_LOG_RATIO + new_exposure * (1.0 - FALL_RATIO) * old_rate
     rise = rise_odds * _E ** (rise_exponent / (1.0 + abs(rise_exponent) / _MAX_EXPONENT))
     fall = fall_odds * _E ** (fall_exponent / (1.0 + abs(fall_exponent) / _MAX_EXPONENT))
