@@ -25,10 +25,10 @@ CHAIN = replace(CHAIN, catalogue=Catalogue(CHAIN.catalogue.offers, START_S, STAR
 MEAN_ROWS = draw_evidence(CHAIN, np.tile(RATES, (STORE_COUNT, 1)), START_S, np.random.default_rng(0), wait_s=60.0)
 
 
-def draw_level_rows(lifts=LIFTS, panel_probability=0.25):
+def draw_level_rows(lifts=LIFTS, panel_probability=0.25, shares=SHARES):
     """Each level's panel measures every offer."""
     rng, tables = np.random.default_rng(1), []
-    for level, share in enumerate(SHARES):
+    for level, share in enumerate(shares):
         rows = MEAN_ROWS.copy()
         keys = CHAIN.store_keys[rows["store_index"]]
         rows["slot_id"] = lottery.get_slot_ids(keys, START_S, SLOT_EXPONENT, FIRST_LEVEL_INDEX + level)
@@ -106,3 +106,13 @@ def test_faulty_stores_cannot_invent_a_panel_by_searching_the_slots_of_two_month
             tables.append(rows)
     fit = estimate_models(np.concatenate(tables), CHAIN, None).fit
     assert not len(fit.prepared.rows.trust) and not len(fit.prepared_levels.rows.trust)
+
+
+def test_false_counts_of_a_rare_level_add_nothing_to_what_false_sums_do():
+    rows = draw_level_rows(shares=(0.67, 0.3, 0.03))
+    honest, is_faulty = compute_lifts(estimate_model(rows)), rows["store_index"] % 20 == 0
+    shifts = []
+    for name, value in (("noised_sum", RUN_LENGTH), ("noised_count", -RUN_LENGTH)):
+        rows[name][is_faulty] = value
+        shifts.append(np.log(compute_lifts(estimate_model(rows)) / honest)[-1].mean())
+    assert 0.02 < shifts[1] < 1.1 * shifts[0]
