@@ -166,11 +166,24 @@ odds of 5%, was chosen on chain 7012, whose largest niche fills 5% of the rows. 
 launch-day and 1.13 ± 0.11 on similar-stores, over six seeds. One seed there had 1.81.
 A search at commit 1f33943, of two generations, found no worse fault on launch-day: 1.12 ± 0.02, and 1.00 ± 0.01 for one store.
 
+## Panels found by a search
+
+An independent tester (a model) searched the slot IDs for a slot in which only faulty stores have low draws. The Chernoff bound's
+threshold was 13, the logarithm of a month's IDs. It ignored the campaign's age and the 11 kinds of slot that anchors and match levels make.
+`invented` tries only recent IDs of one kind, so the benchmark had missed it.
+
+Twenty of 2,000 stores found 2 panels of match levels in 14 days and 10 in 60, with 1 to 6 members. Such a panel set its level's lifts to
+25 or 0, and cut the survey to a quarter in a chain without levels. Panels of the other kinds moved no rate by over 2%, because of the bound on misfit, but cut the survey too.
+
+The threshold now follows the number of IDs with the slot's length: 24 for 16 s, and 13 for 12 days. A search should succeed about once in 50 years.
+A full panel of a large chain needs 4 to 7 rows instead of 4. The effect on honest regret was not measured.
+
 ## What remains
 
 - The miss on similar-stores. The known remedies cost honest chains 10% to 19%.
 - Chains of 12,000 stores and several weeks had no search. Single seeds of chain 45 gave up to 1.46, for `niche` in the
   smallest segments, where one seed's noise is about 15%.
+- On workloads with match levels, the benchmark's `honest` waits are shorter than a level panel's, so those rows get no weight. No search has covered the lifts.
 - The search covers only the values of `FAULT_CHOICES`, so it proves no bound.
 - Before the first row with a slot, rows without one are limited only in their number. On fixed evidence from 4,000
   stores, one store moved a rate by under 1%, and 40 by up to 26%.
