@@ -178,6 +178,17 @@ Twenty of 2,000 stores found 2 panels of match levels in 14 days and 10 in 60, w
 The threshold now follows the number of IDs with the slot's length: 24 for 16 s, and 13 for 12 days. A search should succeed about once in 50 years.
 A full panel of a large chain needs 4 to 7 rows instead of 4. The effect on honest regret was not measured.
 
+**That choice brought K321 back.** The replays used rows of an earlier demand. Under today's, chain 7012's largest niche fills under 3% of
+the rows, so the limit stays. In closed loop, with one run each on chain 7012, where stores alone lose 2.9%:
+
+| Published | Value lost on chain 7012 | `niche` on launch-day |
+|---|---|---|
+| The present rule | 6.9% | 1.12 ± 0.02 |
+| With the floor after any niche | 2.9% | 1.41 ± 0.04, with the earlier store learner |
+| No limit (`SPREAD_PER_NICHE = 1e-7`), and no such floor | 2.1% | 1.17 ± 0.04, 4 seeds |
+
+The last row looks best, but probably misses the bound of 1.15, and it has not been measured on similar-stores.
+
 ## What remains
 
 - The miss on similar-stores. The known remedies cost honest chains 10% to 19%.
