@@ -103,7 +103,9 @@ in most calls, and a caller that never blocks would then keep it for 5 ms each t
 
 A refresh costs its number of numpy calls. Cohorts under 10 minutes merge first, and the filter skips unused ones, so a launch
 filters two instead of twelve. A new model reuses the arrays that describe the catalogue. A view then takes 2.5 ms of CPU time
-instead of 5.5 ms at 60 offers. Later refreshes are no faster than before. `python -m experiments.store_learner.cost` measures both.
+instead of 5.5 ms at 60 offers. Later refreshes are no faster than before. `python -m experiments.store_learner.cost` measured, in one run at a
+load of about 30, 3.2 and 7.0 ms at 60 offers and 4.1 and 7.1 ms at 600. With a new view every second and 600 offers, a checkout's
+p99.9 was 0.56 ms and its maximum 2.3 ms; with 60 offers they were 0.97 and 5.2 ms.
 
 ## Tuning
 
