@@ -28,7 +28,6 @@ from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MIN_PERIOD_LIMI
 LAUNCH_DOWNLOAD_INTERVAL_S = 60.0
 """Before any evidence the model does not change, and stores that hold their download get the first one that does."""
 MIN_TRUSTED_ROWS = 1.5
-_SURVEY_WAIT_RATIO = 3.0
 _STOCK_INFORMATION = (3 / MIN_RESOLVED_SHARE) ** 2
 """The precision of an eligible share that tells the lowest resolved one from 0."""
 _PRICES = np.append(0.0, np.geomspace(0.02, 200, 40))
@@ -72,7 +71,7 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     download_interval_s = float(np.clip(0.1 * change_s, MIN_DOWNLOAD_INTERVAL_S, MAX_DOWNLOAD_INTERVAL_S))
     stakes, runs = _design_probes(fit, supply, yields, stakes, float(summary.best_revenue.mean()), download_interval_s)
     # The survey is not urgent. Its longer wait yields more, and shows the delays beyond those of the probes.
-    wait_s = np.minimum(_SURVEY_WAIT_RATIO * runs.wait_s, MAX_WAIT_S)
+    wait_s = np.minimum(constants.WAIT_SPREAD * runs.wait_s, MAX_WAIT_S)
     plan_s = float(np.clip(supply.compute_mean(runs.wait_s) / 2, DEFAULT_UPLOAD_INTERVAL_S, MAX_PLAN_S))
     survey_runs = design.create_runs(fit, supply, yields, constants.RUN_LENGTH_RATIO, plan_s, MAX_PLAN_S, wait_s)
 
