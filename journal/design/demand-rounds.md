@@ -53,6 +53,30 @@ Coarse runs of `hard`, seeds 1 to 10. The error of a total is about 0.6, so the 
   all stores stopped in the same weeks. Thinning the panel by the square of the overshoot gave 23.7% at the power 4, and 20.4% at 2.5. It is now 3, as in the chain's model. The hard
   limit changed nothing with the assumed customers: 11.2% either way.
 
+## Results
+
+`python -m benchmarks.regret GROUP -l federated@2aa9410,sample=N` on tuning seeds, with 200 to 500 sampled stores. Ratios are geometric means with standard errors. The stores' learner and
+the estimator changed in the same period, so the gains are not the demand's alone. `hard`, `long`, `weekly` and `eligibility` were used in development.
+
+| Group | Runs | Value lost, % | Over 0.3.0 (target) | Over `centralized` of 0.3.0 (target) | Over the best `centralized` | Over `local-only` of 0.3.0 |
+|---|---|---|---|---|---|---|
+| `hard` | 6 | 15.7 | 0.65 ± 0.05 | 1.33 ± 0.08 (1.35) | 2.05 | 0.36 |
+| `long` | 4 | 9.5 | 0.57 ± 0.06 | 0.86 ± 0.13 (1.1) | 2.10 | 0.39 |
+| `retail` | 4 | 11.3 | 0.79 ± 0.05 | 1.07 ± 0.17 (1.1) | 2.31 | 0.46 |
+| `119-days` | 2 | 10.8 | 0.50 ± 0.02 | 0.94 ± 0.05 (1.25) | 2.18 | 0.39 |
+| `weekly` | 4 | 18.3 | 0.84 ± 0.06 | 1.80 | 4.04 | 0.81 |
+| `late-chains:0-9` | 8 | 18.1 | 0.98 ± 0.05 | 1.36 | 1.68 | 0.76, worst 1.07 |
+| `standard:0` | 7 | 1.0 | **1.00 ± 0.03 (0.9)** | 1.18 | 1.54 | 0.31 |
+| `chains:0-11` | 12 | 5.0 | **1.01 ± 0.04 (0.9)** | 1.46, on 10 | 1.56 | 0.53 |
+| `launch` | 4 | 6.1 | 0.86 ± 0.09 | **1.54 ± 0.14 (1.4)** | 1.86 | 0.21 |
+| `eligibility` | 2 | 3.2 | 0.56 | 2.50 | 2.50 | 0.29 |
+| `thin` | 2 | 2.1 | 0.50 ± 0.03 | 2.04 | 2.13 | 0.16 |
+| `small-chains` | 16 | 2.6 | 0.99 ± 0.05 | 1.07 | 1.63 | 0.99; 1.03 ± 0.05 of that commit's, worst run 1.49 |
+| `four-types` | 6 | 0.16 | 0.58 ± 0.09 | 0.43 | 1.05 | **1.14**; 0.60 of that commit's, which is 1.9 times 0.3.0's |
+| `busy-niches` | 1 | 6.3 | 0.73 | 8.27 | 8.67 | **2.36** |
+
+On `busy-niches` shared decisions are 0.08 of the points. The chain finds one of four niches, in about as many rows as faulty stores could send, so it publishes no others.
+
 ## What failed
 
 | Attempt | Result |
@@ -65,6 +89,7 @@ Coarse runs of `hard`, seeds 1 to 10. The error of a total is about 0.6, so the 
 | Eight times the value of monitoring, without a budget | 0.99 ± 0.06 on seven late chains, from 0.75 to 1.18 |
 | 0.4 of the survey | 0.92 ± 0.05 on six standard runs, and 1.25 ± 0.11 on three chains |
 | Five changes of the launch: shorter first runs, faster growth, larger panels, more and less value | 1.02 to 1.03, each ± 0.05 |
+| A survey that waits three or four times as long as the probes | Narrower intervals under weekly rotation (a median width of 1.85 for 2.65, at four). But under nightly imports one of six seeds had a lower limit of twice the truth. Twice the wait passes those tests, by no known margin |
 | A rung of the ladder at six days | No better coverage: it delays the rung of 12 days |
 
 A knowledge gradient was not built. The margin is its derivative for precise means, and the idealized chain leaves about one point to gain on `hard`.
