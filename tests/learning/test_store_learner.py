@@ -229,6 +229,7 @@ def test_evidence_from_before_a_long_downtime_keeps_its_date(wrong_offset_s):
     for offset_s in (wrong_offset_s, learner_offset_s):
         store.learner.set_clock_offset(offset_s, downtime_end_s=store.now_s)
         store.learner.advance(store.now_s + offset_s)
+    store.learner = StoreLearner.load(store.learner.dump())
     old_redeemed = read_evidence(store.learner)[layout.REDEEMED, 0]
     store.learner.add_redemption("0", START_S + 1, None)
     assert read_evidence(store.learner)[layout.REDEEMED, 0] == old_redeemed + 1

@@ -87,12 +87,9 @@ def generate_distinct_store_types(seed):
 
 
 @pytest.mark.slow
-def test_no_chain_of_distinct_store_types_does_worse_than_its_stores_alone():
-    """One run varies by 7%, so a chain whose first run is over the limit gets the mean of five."""
-    for workload in map(generate_distinct_store_types, range(12)):
-        regrets = np.zeros(2)
-        for seed in range(5):
-            regrets += [simulate(name, workload, seed=seed).regret.mean() for name in ("federated", "local-only")]
-            if not seed and regrets[0] < 1.05 * regrets[1]:
-                break
-        assert regrets[0] < 1.05 * regrets[1]
+@pytest.mark.parametrize("chain_seed", range(12))
+def test_no_chain_of_distinct_store_types_does_worse_than_its_stores_alone(chain_seed):
+    """One run varies by 7%, so the limit applies to the mean of five."""
+    workload, names = generate_distinct_store_types(chain_seed), ("federated", "local-only")
+    regrets = np.mean([[simulate(name, workload, seed=seed).regret.mean() for name in names] for seed in range(5)], 0)
+    assert regrets[0] < 1.05 * regrets[1]
