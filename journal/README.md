@@ -13,6 +13,10 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Late reports in the chain's estimator](design/chain-delays.md)
 - [A demand for late evidence](design/late-demand.md)
 - [The store's learner](design/store-learner.md)
+- [Probes in rounds](design/demand-rounds.md)
+- [A regret budget for shared decisions](design/regret-budget.md)
+- [Pooled noise, and other ways to spend ε](design/privacy-alternatives.md)
+- [Real stores against the simulator over weeks](design/fleet-agreement.md)
 - [Match levels](design/match-levels.md)
 - [An independent check of the chain's estimator](design/estimator-check.md)
 - [The frozen centralized learner](design/centralized-frozen.md)
