@@ -36,3 +36,21 @@ The queue kept one batch per step and sliced each of them in every step. It now 
 about a dozen. Five runs gave identical regret, and `local-only` on 50 stores of `retail-long` went from 3.8 s to 2.8 s. The two large
 parts belong to the learner and were left to its redesign. The engine's best values now cover only the active offers. Its outcome
 streams and rates still have a column for every offer of the campaign, which costs 24 bytes per store and offer, and little time.
+
+## The held-out workloads
+
+Percent of the value lost on `benchmarks.held_out_workloads --seed 1001 --stores 1000`, one run each, at commit f5bcf8f. Nobody tuned on them.
+
+| Workload | Delay | 0.3.0 | `federated` | `local-only` |
+|---|---|---|---|---|
+| 02 | None | 13.7 | 14.9 | 23.3 |
+| 04 | None | 11.4 | 11.2 | 18.9 |
+| 05 | None | 5.0 | 5.1 | 7.7 |
+| 07 | None | 24.0 | 21.1 | 25.1 |
+| 10 | None | 11.2 | 11.4 | 15.2 |
+| 08 | 6 hours | 15.7 | 13.3 | 24.1 |
+| 12 | 1 day | 10.0 | 6.5 | 28.7 |
+| 09 | 2.5 days | 10.9 | 7.2 | 15.4 |
+
+The gains with late redemptions carry over, and so does their absence with immediate outcomes. 0.3.0's simulator ignores contexts, so
+its figures on the other four are not comparable. On 11, `federated` lost 26.8%, against 45.5% without levels, 30.2% alone and 19.6% for `centralized`.
