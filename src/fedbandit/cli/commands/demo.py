@@ -13,6 +13,7 @@ from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.cli.signals import exit_on_termination
 from fedbandit.coordinator.admin.formatting import format_number
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_STORE_COUNT
 from fedbandit.replication.configuration import is_etcd_available
@@ -80,6 +81,12 @@ from fedbandit.simulation.workload import MAX_DURATION_S, Workload, load_workloa
     type=click.Path(dir_okay=False, path_type=Path),
     help="Write the campaign as it is run, for `fedbandit simulate`.",
 )
+@click.option(
+    "--save-histories",
+    "histories_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Write each store's requests and timings, as MessagePack.",
+)
 @json_option
 def command(
     store_count: int | None,
@@ -99,6 +106,7 @@ def command(
     port: int,
     report_path: Path,
     saved_workload_path: Path | None,
+    histories_path: Path | None,
     json_path: Path | None,
 ) -> None:
     """Run a campaign on a real cluster with one process per store, inject faults, and audit the result.
@@ -111,7 +119,7 @@ def command(
         raise InputError("--duration, --time-scale, --keyed-share and --redemption-delay must be numbers")
     if outage_percent and not outage_percent[0] < outage_percent[1] < 100:
         raise InputError(f"--outage is {outage_percent}; expected START < END < 100")
-    for path in filter(None, (report_path, json_path, saved_workload_path)):
+    for path in filter(None, (report_path, json_path, saved_workload_path, histories_path)):
         _check_writable(path)
     replica_count = _choose_replica_count(replicas)
     name = workload_path.name if workload_path else planning.DEFAULT_WORKLOAD_NAME
@@ -156,6 +164,8 @@ def command(
     report_path.write_text(render_report(result), encoding="utf-8")
     click.echo(f"Report: {report_path.absolute()}")
     write_json(json_path, result)
+    if histories_path:
+        histories_path.write_bytes(encode_message([store.history for store in evidence.stores]))
     if result.violation_count:
         sys.exit(1)
 

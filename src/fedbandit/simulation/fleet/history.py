@@ -4,6 +4,7 @@ import msgspec
 
 from fedbandit.protocol.messages import Acknowledgement
 from fedbandit.protocol.view import Checksum, ViewVersion
+from fedbandit.simulation.fleet.timings import StoreTimings
 
 REGRET_BUCKET_COUNT = 120
 
@@ -60,3 +61,4 @@ class StoreHistory(msgspec.Struct, array_like=True):
     """From each increment's first request to a replica until its final answer, since the start of the campaign."""
     key_hashes: dict[int, list[int]] = {}
     """By sequence number, the customer keys whose decisions each increment holds. They are simulated customers."""
+    timings: StoreTimings = msgspec.field(default_factory=StoreTimings)

@@ -47,6 +47,9 @@ class SimulatedLink:
         self._outages = [(start.start_s + begin_s, start.start_s + end_s) for begin_s, end_s in plan.outages]
         self._random_source = random.Random(f"link {plan.seed}")
         self._is_connected = False
+        self._open_request: tuple[str, float, bool] | None = None
+        """Its path, when it was sent, and whether it may be held."""
+        self._run_activity = recorder.meter.run_activity
 
     def get_outage_end_s(self, time_s: float) -> float | None:
         """Return the end of an outage that contains `time_s`. Every outage ends with the campaign."""
@@ -64,23 +67,25 @@ class SimulatedLink:
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
     ) -> tuple[int, bytes]:
         with self._record_failure():
-            self._start_request(path, body, timeout_s, on_wait)
-            reply = self._transport.post(replica_url, path, body, timeout_s, on_wait)
+            self._start_request(path, body, timeout_s, on_wait, is_held=False)
+            reply = self._run_activity("network", self._transport.post, replica_url, path, body, timeout_s, on_wait)
+            self._end_request(reply[0])
             return self._deliver_reply(path, len(body), *reply, on_wait)
 
     def send_request(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
     ) -> None:
         with self._record_failure():
-            self._start_request(path, body, timeout_s, on_wait)
-            self._transport.send_request(replica_url, path, body, timeout_s, on_wait)
+            self._start_request(path, body, timeout_s, on_wait, is_held=True)
+            self._run_activity("network", self._transport.send_request, replica_url, path, body, timeout_s, on_wait)
 
     def poll_reply(self, timeout_s: float, on_wait: Callable[[], int | None]) -> tuple[int, bytes] | None:
         with self._record_failure():
-            if (reply := self._transport.poll_reply(timeout_s, on_wait)) is None:
+            if (reply := self._run_activity("network", self._transport.poll_reply, timeout_s, on_wait)) is None:
                 return None
             if reply == HEARTBEAT_REPLY:
                 return reply if self.get_outage_end_s(self._clock.get_time_s()) is None else None
+            self._end_request(reply[0])
             self._wait_for_link(timeout_s, on_wait)
             return self._deliver_reply(VIEW_PATH, 0, *reply, on_wait)
 
@@ -107,6 +112,7 @@ class SimulatedLink:
             yield
         except TransportError:
             self.failing_since_s = self.failing_since_s or start_s
+            self._end_request(0)
             self.close()
             raise
 
@@ -119,9 +125,18 @@ class SimulatedLink:
             time.sleep(min(ON_WAIT_INTERVAL_S, self._clock.to_real_s(outage_end_s - now_s)))
             on_wait()
 
-    def _start_request(self, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]) -> None:
+    def _start_request(
+        self, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None], *, is_held: bool
+    ) -> None:
+        self._open_request = None
         self._wait_for_link(timeout_s, on_wait)
-        self._recorder.record_request(path, body, self._clock.get_time_s())
+        self._recorder.record_request(path, body, now_s := self._clock.get_time_s())
+        self._open_request = (path, now_s, is_held)
+
+    def _end_request(self, status: int) -> None:
+        if self._open_request is not None:
+            (path, start_s, is_held), self._open_request = self._open_request, None
+            self._recorder.record_exchange(path, start_s, self._clock.get_time_s(), status, is_held=is_held)
 
     def _deliver_reply(
         self, path: str, request_byte_count: int, status: int, reply: bytes, on_wait: Callable[[], int | None]
@@ -146,5 +161,5 @@ class SimulatedLink:
         while (delay_s := self._clock.to_real_s(arrival_s - self._clock.get_time_s())) > 0:
             time.sleep(min(delay_s, ON_WAIT_INTERVAL_S))
             on_wait()
-        while not self._cursor.serve_until(arrival_s, ON_WAIT_INTERVAL_S):
+        while not self._run_activity("checkouts", self._cursor.serve_until, arrival_s, ON_WAIT_INTERVAL_S):
             on_wait()

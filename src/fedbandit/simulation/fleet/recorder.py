@@ -15,12 +15,14 @@ from fedbandit.protocol.messages import (
 from fedbandit.protocol.refusals import Refusal
 from fedbandit.protocol.view import View
 from fedbandit.simulation.fleet.history import StoreHistory, UploadRecord, ViewRecord
+from fedbandit.simulation.fleet.timings import ActivityMeter, Exchange, Milestone
 
 
 class Recorder:
     def __init__(self, history: StoreHistory, start_s: float) -> None:
         self.history = history
         self.acknowledged_sequences: set[int] = set()
+        self.meter = ActivityMeter()
         self._start_s = start_s
         self._granted_digests: set[bytes] = set()
         self._lock = threading.Lock()
@@ -32,6 +34,17 @@ class Recorder:
         with self._lock:
             self._is_stopped = self._upload_start_s is None
             return self._is_stopped
+
+    def record_milestone(self, milestone: Milestone, time_s: float) -> None:
+        self.history.timings.milestones_s.setdefault(milestone, time_s - self._start_s)
+
+    def record_model(self, time_s: float, estimated_s: float | None) -> None:
+        estimated_s = None if estimated_s is None else estimated_s - self._start_s
+        self.history.timings.models.append((time_s - self._start_s, estimated_s))
+
+    def record_exchange(self, path: str, start_s: float, end_s: float, status: int, *, is_held: bool) -> None:
+        exchange = Exchange(path, start_s - self._start_s, end_s - self._start_s, status, is_held)
+        self.history.timings.exchanges.append(exchange)
 
     def record_request(self, path: str, body: bytes, time_s: float) -> None:
         with self._lock:

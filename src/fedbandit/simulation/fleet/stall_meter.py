@@ -39,7 +39,7 @@ class StallMeter:
 
     def __init__(self, report_stall: Callable[[float], None]) -> None:
         self._report_stall = report_stall
-        self.max_duration_s = 0.0
+        self.max_duration_s = self.last_duration_s = 0.0
         self._sampled_s = -math.inf
         self._waits_s: dict[str, float] = {}
 
@@ -49,7 +49,8 @@ class StallMeter:
             self._waits_s = read_core_waits_s()
             start_s = self._sampled_s = time.monotonic()
         result = function(*arguments, **options)
-        if (duration_s := time.monotonic() - start_s) > self.max_duration_s:
+        duration_s = self.last_duration_s = time.monotonic() - start_s
+        if duration_s > self.max_duration_s:
             self.max_duration_s = duration_s
         if duration_s > MAX_STALL_S:
             waited_s = sum(wait_s - self._waits_s.get(key, 0.0) for key, wait_s in read_core_waits_s().items())

@@ -13,8 +13,13 @@ import numpy as np
 
 from fedbandit.client.budget.audit import read_increments
 from fedbandit.client.http.transport import Transport
+from fedbandit.client.storage.database import Database
+from fedbandit.client.storage.records import Records
 from fedbandit.client.store_client import StoreClient
 from fedbandit.client.sync.uploader import Uploader
+from fedbandit.learning.store.planner import StorePlanner
+from fedbandit.learning.view.model import SegmentModel
+from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.view import ViewVersion
@@ -31,7 +36,8 @@ from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, StoreHistory
 from fedbandit.simulation.fleet.link import SimulatedLink
 from fedbandit.simulation.fleet.messages import ContextTable, Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
-from fedbandit.simulation.fleet.stall_meter import StallMeter
+from fedbandit.simulation.fleet.stall_meter import StallMeter, read_core_waits_s
+from fedbandit.simulation.fleet.timings import LAUNCH_S
 
 MAINTENANCE_INTERVAL_S = 0.9
 POLL_INTERVAL_S = 1.0
@@ -41,22 +47,41 @@ DRAIN_TIMEOUT_S = 60.0
 AGE_TOLERANCE_S = 1e-3
 
 
-def _create_client_class(history: StoreHistory, cursor: CheckoutCursor, clock: Clock) -> type[StoreClient]:
-    """The sealed bytes do not show whose decisions they hold, so the audit needs the keys from the seal."""
+def _create_client_class(recorder: Recorder, cursor: CheckoutCursor, clock: Clock) -> type[StoreClient]:
+    run_activity = recorder.meter.run_activity
 
     class RecordingUploader(Uploader):
         def seal_increment(self, increment: Increment, key_hashes: Collection[int | None], campaign_s: float) -> None:
-            history.key_hashes[increment.sequence] = [each for each in key_hashes if each is not None]
+            """The sealed bytes do not show whose decisions they hold, so the audit needs the keys from the seal."""
+            recorder.history.key_hashes[increment.sequence] = [each for each in key_hashes if each is not None]
+            recorder.record_milestone("first seal", clock.get_time_s())
             super().seal_increment(increment, key_hashes, campaign_s)
 
+    class RecordingPlanner(StorePlanner):
+        def set_model(self, model: SegmentModel | None, catalogue: Catalogue) -> None:
+            recorder.record_model(clock.get_time_s(), None if model is None else model.prior.time_s)
+            super().set_model(model, catalogue)
+
+        def select_shared_offer(self) -> str | None:
+            if (offer_id := super().select_shared_offer()) is not None:
+                recorder.record_milestone("first shared decision", clock.get_time_s())
+            return offer_id
+
+    class RecordingDatabase(Database):
+        def commit_records(self, records: Records, *, is_durable: bool) -> None:
+            run_activity("disk", super().commit_records, records, is_durable=is_durable)
+
+        def checkpoint_log(self) -> bool:
+            return run_activity("disk", super().checkpoint_log)
+
     class RecordingClient(StoreClient):
-        uploader_class = RecordingUploader
+        uploader_class, planner_class, database_class = RecordingUploader, RecordingPlanner, RecordingDatabase
         has_file_workers = False  # With five threads each, 12,000 stores exceed Linux's default `pid_max`.
 
         def run_step(self) -> float:
             """The store's clock stands at the first unserved checkout, so a step would otherwise wait for a batch."""
-            cursor.serve_until(clock.get_time_s(), POLL_INTERVAL_S)
-            return min(super().run_step(), MAX_STEP_INTERVAL_S)
+            run_activity("checkouts", cursor.serve_until, clock.get_time_s(), POLL_INTERVAL_S)
+            return min(run_activity("steps", super().run_step), MAX_STEP_INTERVAL_S)
 
     return RecordingClient
 
@@ -85,7 +110,7 @@ class SimulatedStore:
         self._customers = StoreCustomers(plan.checkouts_per_day, plan.keyed_share, plan.seed)
         self._delayed_redemptions: list[tuple[float, str]] = []  # A heap of report times and decision IDs.
         self._recorder = Recorder(StoreHistory(plan.config.store_id), start.start_s)
-        self._summary = self._recorder.history.decisions
+        self._summary, self._timings = self._recorder.history.decisions, self._recorder.history.timings
         self._link = SimulatedLink(transport, self._recorder, plan, start, self._cursor)
         self._view_version = ViewVersion(0, 0)
         self._end_s = start.start_s + start.duration_s
@@ -93,12 +118,15 @@ class SimulatedStore:
 
     def run_campaign(self, state_directory: Path) -> StoreHistory:
         clock = StoreClock(self._clock.scale, self._clock.origin_s, cursor=self._cursor)
-        client_class = _create_client_class(self._recorder.history, self._cursor, self._clock)
+        client_class = _create_client_class(self._recorder, self._cursor, self._clock)
         with client_class(self._config, state_directory, clock=clock, transport=self._link) as self._client:
+            self._recorder.record_milestone("opened", self._clock.get_time_s())
             self._cursor.start_events(self._generate_events())
             self._serve_batches()
             self._drain_uploads()
+            self._recorder.record_milestone("drained", self._clock.get_time_s())
             self._publish_counters()
+        self._recorder.record_milestone("closed", self._clock.get_time_s())
         self._summary.max_call_duration_s = max(self._stall_meter.max_duration_s, self._status_meter.max_duration_s)
         self._recorder.history.sealed = [sealed.sealed_bytes for sealed in read_increments(state_directory)]
         return self._recorder.history
@@ -112,7 +140,9 @@ class SimulatedStore:
                 next_maintenance_s = time.monotonic() + MAINTENANCE_INTERVAL_S
                 self._exit_if_orphaned()
                 self._publish_counters()
-            cursor.serve_until(now_s := clock.get_time_s(), POLL_INTERVAL_S)
+            self._recorder.meter.run_activity(
+                "checkouts", cursor.serve_until, now_s := clock.get_time_s(), POLL_INTERVAL_S
+            )
             if cursor.error is not None:
                 raise cursor.error
             if outage_ends_s and now_s >= outage_ends_s[-1]:
@@ -128,13 +158,17 @@ class SimulatedStore:
     def _generate_events(self) -> Iterator[float]:
         """See `CheckoutCursor.start_events`."""
         yield self._start.start_s
-        start_cpu_time_s = time.process_time()
+        self._record_usage()
         for period in generate_periods(self._plan, self._start, self._contexts):
             yield from self._generate_checkouts(period)
         self._summary.end_lag_s = self._clock.to_real_s(max(self._clock.get_time_s() - self._end_s, 0))
         yield from self._generate_redemptions(self._end_s)
         yield self._end_s
-        self._summary.cpu_time_s = time.process_time() - start_cpu_time_s
+        self._record_usage()
+        self._summary.cpu_time_s = self._timings.usages[-1].process_cpu_s - self._timings.usages[0].process_cpu_s
+
+    def _record_usage(self) -> None:
+        self._timings.usages.append(self._recorder.meter.get_usage(sum(read_core_waits_s().values())))
 
     def _generate_checkouts(self, period: Period) -> Iterator[float]:
         for time_s in generate_checkout_times(period, self._random_source):
@@ -146,6 +180,10 @@ class SimulatedStore:
             bucket = int((time_s - self._start.start_s) / self._start.duration_s * REGRET_BUCKET_COUNT)
             self._summary.regret_by_bucket[min(bucket, REGRET_BUCKET_COUNT - 1)] += regret
             self._summary.best_value += context.best_value
+            if (second := int(time_s - self._start.start_s)) < LAUNCH_S:
+                self._timings.launch_regret[second] += regret
+            if second >= LAUNCH_S / 2 and len(self._timings.usages) == 1:
+                self._record_usage()
 
     def _serve_checkout(self, period: Period, context: Context, time_s: float) -> float:
         """Return the expected value of the offer shown, to the mean customer of `context`."""
@@ -155,6 +193,7 @@ class SimulatedStore:
         decision = self._stall_meter.run_call(
             self._client.select_offer, customer_key=customer.key, match_levels=context.match_levels
         )
+        self._timings.count_decision(self._stall_meter.last_duration_s)
         if decision.decision_id is None or decision.offer_id is None:
             return 0.0
         summary.decision_count += 1

@@ -1,0 +1,1 @@
+"""Runs the demo in real time, and shows where its time goes."""
