@@ -8,9 +8,9 @@ import random
 import click
 import numpy as np
 
-from fedbandit.admin.holdout.assignment import draw_blocks
-from fedbandit.admin.holdout.comparison import compare_groups
+from fedbandit.admin.holdout import draw_blocks
 from fedbandit.cli.output import print_table
+from fedbandit.coordinator.holdout.comparison import compare_groups
 
 SEGMENT_SHARES = (0.4, 0.25, 0.15, 0.1, 0.06, 0.04)
 DAY_COUNT = 7

@@ -182,14 +182,15 @@ export class Terminal {
     for (const offerId of this.#ranking.blockedIds ?? []) allowedIds.delete(offerId);
     const offer = offers.find((each) => !hasEnded(each) && allowedIds.has(each.offer_id) && !isBlocked(each.offer_id));
     const view_age_s = view_version && this.#ranking.view_age_s + minAgeS;
-    if (!offer) return { decision_id: null, offer_id: null, coupon_code: null, payload: null, view_version, view_age_s };
+    const common = { view_version, view_age_s, uses_existing_system: this.#ranking.uses_existing_system ?? false };
+    if (!offer) return { decision_id: null, offer_id: null, coupon_code: null, payload: null, ...common };
     if (this.#offlineCount % 100 === 0) this.#offlinePrefix = `t${store_tag}${drawHex(5)}`;
     const index = this.#offlineCount++ % 100;
     const decision_id = `${this.#offlinePrefix}-${index}${levels ? `.${getLevel(offer)}` : ""}:${offer.offer_id}`;
     const coupon_code = formatOfflineCouponCode(this.#offlinePrefix.slice(1), index);
     const payload = Object.hasOwn(payloads, offer.offer_id) ? payloads[offer.offer_id] : null;
     this.#queuedReports.push({ decision_id, time_s: this.#estimateTimeS() });
-    return { decision_id, offer_id: offer.offer_id, coupon_code, payload, view_version, view_age_s };
+    return { decision_id, offer_id: offer.offer_id, coupon_code, payload, ...common };
   }
 
   // Returns the agent's campaign time, or undefined without a ranking.

@@ -12,8 +12,9 @@ from scipy import stats
 
 from benchmarks.holdout_coverage import measure_coverage
 from fedbandit import StoreClient
-from fedbandit.admin.holdout.assignment import Block, draw_blocks, load_assignment
-from fedbandit.admin.holdout.comparison import compare_groups, compute_t_quantile
+from fedbandit.admin.holdout import draw_blocks, load_assignment
+from fedbandit.coordinator.holdout.assignment import Block
+from fedbandit.coordinator.holdout.comparison import compare_groups, compute_t_quantile
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.store_totals import read_store_totals
@@ -129,6 +130,15 @@ def test_holdout_on_a_running_chain(tmp_path):
             wait_for_sync(store, lambda _: len(store.get_ranking()) == 1)
             wait_until(lambda: terminal.get_status().is_connected)
             assert {terminal.select_offer().offer_id for _ in range(20)} == {"apple"}
+            assert not terminal.select_offer().uses_existing_system
+
+        chain.run_command("holdout", "stop")
+        assert "exclude each other" in chain.run_command(*start, "--existing-system", "--offer", "apple", exit_code=1)
+        assert "use the existing system" in chain.run_command(*start, "--existing-system")
+        with chain.open_store(load_assignment(draw_path).holdout_ids[0]) as store, open_terminal(store) as terminal:
+            wait_for_sync(store, lambda _: store.select_offer().uses_existing_system)
+            wait_until(lambda: terminal.get_status().is_connected)
+            assert (decision := terminal.select_offer()).uses_existing_system and decision.offer_id is None
 
 
 def serve_customers(store, generator):

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign
 from fedbandit.coordinator.operator_changes.changes import SetHoldout, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, Store
@@ -39,6 +40,21 @@ def test_uniform_policy_holds_across_a_restart_and_ends(store):
     assert store.status.shared_decision_count == shared_count
     set_holdout(store, ())
     assert store.client.get_ranking()[0].offer_id == "bread"
+
+
+def test_existing_system_gets_every_checkout_until_the_holdout_ends(store):
+    set_holdout(store, (STORE_ID,))
+    assert not store.client.select_offer(eligible_offer_ids=[]).uses_existing_system
+    set_holdout(store, (STORE_ID,), (), HoldoutDesign(store.clock.true_s, uses_existing_system=True))
+    store.link.is_down = True
+    store.restart_after_crash()
+    for decision in (store.client.select_offer(), store.client.select_offer(match_levels={"bread": 1})):
+        assert decision.uses_existing_system and decision.offer_id is None
+    assert [(each.offer_id, each.uses_existing_system) for each in store.client.select_offers(3)] == [(None, True)]
+    store.link.is_down = False
+    set_holdout(store, ())
+    assert not (decision := store.client.select_offer(is_private=True)).uses_existing_system
+    assert decision.offer_id == "bread"
 
 
 def test_fixed_policy_serves_its_offer_or_none(store):

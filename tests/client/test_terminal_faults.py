@@ -24,6 +24,7 @@ from fedbandit.client.agent import api
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.client.coupons.coupon_codes import format_coupon_code
 from fedbandit.client.terminal.terminal_state import TerminalStateFile
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign
 from fedbandit.coordinator.operator_changes.changes import SetExcluded, SetHoldout, UpdateOffers, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import StorageError
@@ -517,6 +518,17 @@ def test_offline_terminal_of_a_holdout_has_substitutes_for_its_fixed_offer(store
     assert run_terminal() == "cheese"
     recall_at_an_agent_without_a_view(store, agent, ("cheese", "apple"))
     assert run_terminal() == "bread"
+
+
+@pytest.mark.parametrize("count", [None, 2])
+def test_terminal_refers_to_the_existing_system_online_and_offline(store, agent, open_terminal, count):
+    store.coordinator.apply_change(SetHoldout((STORE_ID,), (), HoldoutDesign(0.0, uses_existing_system=True)))
+    store.skip_time(601)
+    with open_terminal() as terminal:
+        wait_for_delivery(terminal)
+        for agent.is_down in (False, True):
+            decisions = terminal.select_offers(count) if count else [terminal.select_offer()]
+            assert [(each.offer_id, each.uses_existing_system) for each in decisions] == [(None, True)]
 
 
 def test_terminal_keeps_a_recall_that_its_agent_could_not_save(store, agent, run_terminal):

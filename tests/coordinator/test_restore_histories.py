@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
 from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
@@ -61,7 +62,7 @@ def draw_change(source):
             changes.RetireOffers((offer_id,)),
             changes.SetCampaign(START_S, START_S + source.randint(1, 10**6)),
             changes.SetLevelLifts((1.0, float(source.randint(1, 9)))),
-            changes.SetHoldout((store_id,), source.choice([(), (offer_id,)])),
+            changes.SetHoldout((store_id,), source.choice([(), (offer_id,)]), HoldoutDesign(1.0, True, token_hash)),
             changes.SetAdminToken(token_hash),
             changes.AddUser(source.choice("xy"), "editor", token_hash),
             changes.RemoveUser(source.choice("xy")),
@@ -109,6 +110,8 @@ def describe_state(state):
         "catalogue": (replace(state.catalogue, offers=()), offers),
         "default_budget": state.default_budget,
         "holdout_offer_ids": state.holdout_offer_ids,
+        "holdout_design": state.holdout_design and replace(state.holdout_design, end_s=None),
+        "uses_existing_system": uses_existing_system(state.holdout_design),
         "admin_token_hash": state.admin_token_hash,
         "users": {name: record.user for name, record in state.users.items()},
         "gateways": (state.gateways, state.store_urls),
@@ -346,6 +349,8 @@ def run_history(directory, seed):
             "catalogue",
             "default_budget",
             "holdout_offer_ids",
+            "holdout_design",
+            "uses_existing_system",
             "admin_token_hash",
             "users",
             "gateways",

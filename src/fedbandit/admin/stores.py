@@ -293,7 +293,8 @@ def _write_configs(
 
     @functools.cache
     def build_catalogue(segment: str, is_holdout: bool) -> Catalogue:
-        return chain_catalogue.limit_to_store(segment, status.holdout_offer_ids if is_holdout else None)
+        catalogue = chain_catalogue.limit_to_store(segment, status.holdout_offer_ids if is_holdout else None)
+        return catalogue.limit_to_existing_system() if is_holdout and status.holdout_uses_existing_system else catalogue
 
     plain_configs: list[StoreConfig] = []
     edited_configs: list[StoreConfig] = []

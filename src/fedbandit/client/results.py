@@ -17,11 +17,20 @@ class Decision(msgspec.Struct, frozen=True, gc=False):
     view_age_s: float | None
     payload: str | None = None
     """The offer's, or None if it has none."""
+    uses_existing_system: bool = False
+    """There is no offer, because the store is in a holdout that keeps the chain's existing system. Ask that system."""
 
     @property
     def coupon_code(self) -> str | None:
         """20 digits and capital letters for a barcode. `record_outcome` takes it in any store of the chain."""
         return format_coupon_code(self.decision_id)
+
+
+def filter_receipt(decisions: list[Decision]) -> list[Decision]:
+    """Return the decisions that have an offer, or the first if it refers to the existing system."""
+    if decisions and decisions[0].uses_existing_system:
+        return decisions[:1]
+    return [decision for decision in decisions if decision.offer_id is not None]
 
 
 class OutcomeResult(enum.StrEnum):

@@ -28,7 +28,15 @@ from fedbandit.client.http.transport import HttpsTransport, Transport, Transport
 from fedbandit.client.offers import blocklist
 from fedbandit.client.offers.terminal_ranking import TerminalRanking
 from fedbandit.client.process_hooks import ForkedError, ProcessHooks, check_monkey_patches
-from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress, StoreStatus
+from fedbandit.client.results import (
+    AllowedOffers,
+    Decision,
+    OutcomeResult,
+    RankedOffer,
+    SaveProgress,
+    StoreStatus,
+    filter_receipt,
+)
 from fedbandit.client.storage.copy_detector import CopyDetector
 from fedbandit.client.storage.database import FILE_NAME, Database
 from fedbandit.client.storage.database_reader import retry_read
@@ -199,7 +207,7 @@ class StoreClient:
         decisions = self.decide_receipt(
             count, check_checkout(eligible_offer_ids, customer_key, is_private, checkout_id, match_levels)
         )
-        return [decision for decision in decisions if decision.offer_id is not None]
+        return filter_receipt(decisions)
 
     def decide_checkout(self, checkout: Checkout) -> Decision:
         """`select_offer` for the agent."""

@@ -145,6 +145,8 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     """By match level, the operator's expectation of the relative redemption rates, which evidence overrules."""
     utc_offsets_s: UtcOffsets | None = None
     """Of the time zones that stores have had. Estimates and reports use it, and no store receives it."""
+    uses_existing_system: bool = False
+    """Only in a holdout's catalogue, whose offers are then all paused. Each decision repeats it."""
 
     def __post_init__(self) -> None:
         for offer_id, count in Counter(offer.offer_id for offer in self.offers).most_common(1):
@@ -197,6 +199,10 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
             fixed_offer_ids=fixed_ids,
             utc_offsets_s=None,
         )
+
+    def limit_to_existing_system(self) -> Self:
+        offers = tuple(replace(offer, is_paused=True) for offer in self.offers)
+        return replace(self, offers=offers, fixed_offer_ids=(), uses_existing_system=True)
 
     def limit_substitutes(self, time_s: float) -> Self:
         """Give the other offers the first period from `time_s` on in which none of `fixed_offer_ids` is active."""

@@ -7,8 +7,7 @@ import click
 from msgspec.structs import replace
 
 from fedbandit.admin.deployment_directory import lock_directory
-from fedbandit.admin.holdout.assignment import FILE_NAME, Assignment, draw_blocks, load_assignment, save_assignment
-from fedbandit.admin.holdout.comparison import compare_groups
+from fedbandit.admin.holdout import FILE_NAME, draw_blocks, load_assignment, save_assignment
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import (
     create_config_option,
@@ -19,10 +18,11 @@ from fedbandit.cli.admin_options import (
 from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.admin.formatting import format_gain, format_minute, format_value
+from fedbandit.coordinator.holdout.assignment import Assignment, HoldoutDesign, encode_blocks
+from fedbandit.coordinator.holdout.comparison import compare_groups, describe_omitted_stores
 from fedbandit.coordinator.operator_changes.changes import SetHoldout
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions
-from fedbandit.spreadsheets.respelling import check_respelled_ids
 from fedbandit.spreadsheets.store_totals import read_store_totals
 
 
@@ -42,6 +42,12 @@ def command() -> None:
     type=parse_argument_id,
     help="The holdout serves this offer, or one of several at random.  [default: any offer at random]",
 )
+@click.option(
+    "--existing-system",
+    "uses_existing_system",
+    is_flag=True,
+    help="The holdout serves no offer. Its decisions tell the terminals to ask the chain's existing system.",
+)
 @deployment_session_option
 @encoding_option
 @decimal_mark_option
@@ -49,6 +55,7 @@ def start_holdout(
     csv_path: Path,
     share: float,
     offer_ids: tuple[str, ...],
+    uses_existing_system: bool,
     session: AdminSession,
     encoding: str,
     decimal_mark: str | None,
@@ -59,6 +66,8 @@ def start_holdout(
     """
     if not 1e-6 <= share <= 0.5:
         raise InputError(f"--share must be above 0 and at most 0.5, not {share:g}")
+    if offer_ids and uses_existing_system:
+        raise InputError("--offer and --existing-system exclude each other")
     click.get_current_context().with_resource(lock_directory(session.config_path.parent))
     path = session.config_path.with_name(FILE_NAME)
     assignment = load_assignment(path) if path.exists() else None
@@ -78,12 +87,17 @@ def start_holdout(
             click.echo(
                 f"The last holdout is now in {path.replace(path.with_stem(f'holdout-{assignment.start_s:.0f}'))}."
             )
-        assignment = Assignment(start_s=session.client.get_status().time_s, offer_ids=offer_ids, blocks=blocks)
+        start_s = session.client.get_status().time_s
+        assignment = Assignment(
+            start_s=start_s, offer_ids=offer_ids, uses_existing_system=uses_existing_system, blocks=blocks
+        )
         save_assignment(path, assignment)
-    session.apply_change(SetHoldout(assignment.holdout_ids, assignment.offer_ids))
+    design = HoldoutDesign(assignment.start_s, assignment.uses_existing_system, encode_blocks(assignment.blocks))
+    session.apply_change(SetHoldout(assignment.holdout_ids, assignment.offer_ids, design))
+    policy = f"serve {' or '.join(assignment.offer_ids) or 'random offers'}"
     click.echo(
-        f"{len(assignment.holdout_ids):,} stores serve {' or '.join(assignment.offer_ids) or 'random offers'} from "
-        "their next download. Start counting once `fedbandit stores list --outdated` names none of them."
+        f"{len(assignment.holdout_ids):,} stores {'use the existing system' if design.uses_existing_system else policy}"
+        " from their next download. Start counting once `fedbandit stores list --outdated` names none of them."
     )
 
 
@@ -123,12 +137,8 @@ def compare_holdout(
         config_path = find_deployment_config(config_path)
     assignment = load_assignment(draw_path or (config_path if config_path.is_dir() else config_path.parent) / FILE_NAME)
     totals = read_store_totals(csv_path, CsvOptions(encoding, decimal_mark), has_value=True)
-    store_ids = {store_id for block in assignment.blocks for store_id in block.holdout_ids + block.learning_ids}
-    absent_ids, other_ids = sorted(store_ids - totals.keys()), sorted(totals.keys() - store_ids)
-    check_respelled_ids("store_id", other_ids, absent_ids)
-    for description, ids in {"the file lacks": absent_ids, "were not in the draw": other_ids}.items():
-        if ids:
-            click.echo(f"Warning: leaving out {len(ids):,} stores that {description}, such as {ids[0]!r}.", err=True)
+    for warning in describe_omitted_stores(assignment.blocks, totals):
+        click.echo(f"Warning: {warning}.", err=True)
     result = compare_groups(assignment.blocks, totals)
     write_json(json_path, result)
     end = "now" if assignment.end_s is None else format_minute(assignment.end_s)

@@ -95,7 +95,7 @@ class DecisionReply(Decision, frozen=True, kw_only=True):
     offers_revision: OffersRevision
 
     def convert_to_receipt(self) -> Receipt:
-        decision = Decision(self.decision_id, self.offer_id, self.view_version, self.view_age_s, self.payload)
+        decision = Decision(*[getattr(self, name) for name in Decision.__struct_fields__])
         return Receipt([decision], self.offers_revision, self.view_version)
 
 
@@ -160,6 +160,8 @@ class Ranking(msgspec.Struct, frozen=True):
     payloads_tag: Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
     time_s: Seconds | None = None
     """The agent's campaign time."""
+    uses_existing_system: bool = False
+    """As in a decision."""
 
     @property
     def catalogue_version(self) -> ViewVersion | None:

@@ -25,7 +25,7 @@ from fedbandit.client.coupons.coupon_codes import compute_store_tag
 from fedbandit.client.decisions.last_checkouts import CHECKOUT_ID_PATTERN
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.offers import blocklist
-from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult
+from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, filter_receipt
 from fedbandit.client.store_client import StoreClient
 from fedbandit.protocol.errors import ConfigurationError, InputError
 from fedbandit.protocol.files import write_atomically
@@ -80,7 +80,7 @@ def _select_offers(client: StoreClient, request: _Request) -> dict[str, object]:
     checkout_id = request.headers.get(api.CHECKOUT_ID_HEADER)
     decisions = client.decide_receipt(checkout.count, checkout.check_arguments(checkout_id))
     return {
-        "decisions": [_describe_decision(each) for each in decisions if each.offer_id is not None],
+        "decisions": [_describe_decision(each) for each in filter_receipt(decisions)],
         "offers_revision": client.get_offers_revision(),
         "view_version": decisions[0].view_version,
     }
@@ -134,6 +134,7 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
         payloads=None if has_payloads else ranking.payloads.by_offer_id,
         payloads_tag=ranking.payloads.tag,
         time_s=ranking.time_s,
+        uses_existing_system=ranking.uses_existing_system,
     )
 
 

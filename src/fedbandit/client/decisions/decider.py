@@ -235,7 +235,8 @@ class Decider:
         with self._lock:
             offers, time_s = self._rank_offers(), self._timeline.get_campaign_s()
             scores = self._learner.ranking.score_levels([] if self._is_holdout else [each.offer_id for each in offers])
-            return TerminalRanking(offers, scores, self.get_substitute_offers(), self._payloads, time_s)
+            substitutes = self.get_substitute_offers()
+            return TerminalRanking(offers, scores, substitutes, self._payloads, time_s, self._uses_existing_system)
 
     def get_substitute_offers(self) -> list[RankedOffer]:
         catalogue = self._restricted_catalogue
@@ -439,9 +440,9 @@ class Decider:
             self._decision_log.add_decision(time_s, decision_id, offer_id, is_shared, level)
         view, payload = self.view, self._payloads.by_offer_id.get(offer_id or "")
         if view is None:
-            return Decision(decision_id, offer_id, None, None, payload)
+            return Decision(decision_id, offer_id, None, None, payload, self._uses_existing_system)
         view_age_s = now_s - view.confirmed_s + self._timeline.missing_s
-        return Decision(decision_id, offer_id, view.version, view_age_s, payload)
+        return Decision(decision_id, offer_id, view.version, view_age_s, payload, self._uses_existing_system)
 
     def _compute_age_s(self, time_s: float) -> float:
         """A time in the future, or before every decision that the store can hold, comes from a wrong clock."""
@@ -629,6 +630,7 @@ class Decider:
         prior_values = self._learner.prior_values
         self._public_ranking = sorted(prior_values, key=prior_values.__getitem__, reverse=True)
         self._is_holdout = catalogue.is_holdout
+        self._uses_existing_system: bool = catalogue.uses_existing_system
         if self._is_holdout:
             self._holdout_random.shuffle(self._public_ranking)
         self._all_windows_s = {offer.offer_id: max(offer.outcome_window_s, self._min_window_s) for offer in offers}

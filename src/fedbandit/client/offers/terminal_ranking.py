@@ -19,6 +19,7 @@ class TerminalRanking(NamedTuple):
     payloads: Payloads
     time_s: float
     """Campaign time."""
+    uses_existing_system: bool
 
     def rank_levels(self) -> list[list[int]]:
         """Return each score's rank among all of them, from 0 for the highest. Ranks encode in fewer bytes."""

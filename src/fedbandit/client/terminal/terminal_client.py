@@ -35,7 +35,7 @@ from fedbandit.client.coupons.coupon_codes import DECISION_ID_PATTERN, Coupon
 from fedbandit.client.decisions.offline_decisions import format_decision_id, generate_id_stems
 from fedbandit.client.offers.blocklist import Blocklist
 from fedbandit.client.process_hooks import ProcessHooks, check_monkey_patches
-from fedbandit.client.results import Decision, OutcomeResult
+from fedbandit.client.results import Decision, OutcomeResult, filter_receipt
 from fedbandit.client.terminal.agent_link import AgentLink
 from fedbandit.client.terminal.background_task import BackgroundTask
 from fedbandit.client.terminal.connection import DEFAULT_URL, AgentEndpoint
@@ -149,7 +149,7 @@ class TerminalClient:
         self._check_open()
         checkout = check_checkout(eligible_offer_ids, customer_key, is_private, None, match_levels)
         decisions = self._decide_checkout(checkout, check_offer_count(count))
-        return [decision for decision in decisions if decision.offer_id is not None]
+        return filter_receipt(decisions)
 
     def record_outcome(self, decision_id: str | None, redeemed: bool) -> OutcomeResult | None:
         """Queue the outcome, which is sent as soon as the agent can be reached. `decision_id` may be a coupon code.
@@ -287,7 +287,7 @@ class TerminalClient:
             self._queue.add_report(api.Report(decision_id, None, dated_ranking.estimate_time_s()))
             payload = (ranking.payloads or {}).get(offer_id)
             decisions.append(Decision(decision_id, offer_id, ranking.view_version, view_age_s, payload))
-        return decisions or [Decision(None, None, ranking.view_version, view_age_s)]
+        return decisions or [Decision(None, None, ranking.view_version, view_age_s, None, ranking.uses_existing_system)]
 
     def _wake_tasks(self) -> None:
         self._storage_task.request_step()

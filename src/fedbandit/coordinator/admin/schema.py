@@ -100,6 +100,7 @@ class ChainStatus(Body, frozen=True):
     """Of the estimator's last run, which publishes only if the model has changed. Null before the first model."""
     stores: StoreSummary
     holdout_offer_ids: tuple[str, ...] = ()
+    holdout_uses_existing_system: bool = False
     estimator_state: EstimatorState = "running"
     estimator_error: str = ""
     """Why it is stale or failing."""

@@ -23,6 +23,7 @@ from fedbandit.coordinator.admin.schema import (
     StoreSummary,
 )
 from fedbandit.coordinator.estimates.publisher import is_estimator_needed
+from fedbandit.coordinator.holdout.assignment import uses_existing_system
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.default_budget import get_default_budget
@@ -151,6 +152,7 @@ async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) 
         change_count=state.change_count,
         estimates_time_s=state.estimation_basis.time_ms / 1000 if state.estimates_revision else None,
         holdout_offer_ids=state.holdout_offer_ids,
+        holdout_uses_existing_system=uses_existing_system(state.holdout_design),
         estimator_state=estimator_state,
         estimator_error=estimator_error,
         estimated_offer_count=len(active_ids.intersection(state.results.estimated_offer_ids)),

@@ -26,7 +26,7 @@ REDACTED = "(secret)"
 _SCALAR_TYPES = (str, int, float, type(None))
 _SECRET_WORDS = ("token", "secret", "password", "private")
 _INTERNAL_FIELDS = frozenset(
-    ("store_id", "index", "period_index", "period_offset", "period_origin_ms", "offer_id", "number")
+    ("store_id", "index", "period_index", "period_offset", "period_origin_ms", "offer_id", "number", "encoded_blocks")
 )
 
 

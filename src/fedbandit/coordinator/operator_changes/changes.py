@@ -6,6 +6,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 from msgspec import Meta
 
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign
 from fedbandit.coordinator.state.accounts import Budget, IncrementLimit
 from fedbandit.coordinator.state.gateways import Gateway, StoreUrls
 from fedbandit.coordinator.users.records import Role, UserName
@@ -132,6 +133,8 @@ class SetHoldout(OperatorChange, frozen=True, tag="set_holdout"):
 
     store_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_STORE_COUNT)]
     offer_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_OFFER_COUNT)] = ()
+    design: HoldoutDesign | msgspec.UnsetType = msgspec.UNSET
+    """Without it, the recorded holdout ends."""
 
 
 class SetAdminToken(OperatorChange, frozen=True, tag="set_admin_token"):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.differences import Origin, build_entry
 from fedbandit.coordinator.audit.trail import add_entry
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict, record_stripes
 from fedbandit.coordinator.operator_changes.changes import (
@@ -60,6 +61,8 @@ class Plan:
     """Only those that change."""
     gateways: dict[str, Gateway] | None = None
     store_urls: tuple[str, ...] | None = None
+    holdout_design: HoldoutDesign | None = None
+    """Only with `holdout_offer_ids`."""
     cluster_version: int | None = None
 
 
@@ -122,7 +125,7 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     _clear_confirmations(state, plan, has_segment_offers)
     is_served_differently = plan.holdout_offer_ids is not None
     if plan.holdout_offer_ids is not None:
-        state.holdout_offer_ids = plan.holdout_offer_ids
+        state.holdout_offer_ids, state.holdout_design = plan.holdout_offer_ids, plan.holdout_design
     if not all(has_same_group(state.accounts.get(account.store_id), account) for account in plan.accounts):
         state.store_index = None
     for account in plan.accounts:
@@ -179,7 +182,10 @@ def _clear_confirmations(state: CoordinatorState, plan: Plan, has_segment_offers
                 contact, catalogue_tag=tag, tag_revision=state.catalogue_revision
             )
     revision = state.catalogue_revision + 1  # `write_plan` raises it in both cases below.
-    if plan.holdout_offer_ids not in (None, state.holdout_offer_ids):
+    if plan.holdout_offer_ids is not None and (
+        plan.holdout_offer_ids != state.holdout_offer_ids
+        or uses_existing_system(plan.holdout_design) != uses_existing_system(state.holdout_design)
+    ):
         state.holdout_revision = revision
     if (new := plan.catalogue) is not None:
         old = state.catalogue
@@ -399,7 +405,11 @@ def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
         for account in state.accounts.values()
         if account.is_holdout != (account.store_id in store_ids)
     ]
-    return Plan(ChangeSummary(updated_count=len(accounts)), accounts, holdout_offer_ids=change.offer_ids)
+    design = change.design or state.holdout_design
+    if design and not change.design and design.end_s is None:
+        design = replace(design, end_s=state.time_ms / 1000)
+    summary = ChangeSummary(updated_count=len(accounts))
+    return Plan(summary, accounts, holdout_offer_ids=change.offer_ids, holdout_design=design)
 
 
 def _plan_aggregator(state: CoordinatorState, change: changes.SetAggregator) -> Plan:

@@ -5,6 +5,7 @@ Invariants:
 - An account has `recovery` unless it is known to have lost no grant, so a store without its own state spends nothing.
 """
 
+import dataclasses
 import operator
 from collections.abc import Iterable
 
@@ -63,6 +64,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         admin_token_epoch=0 if state.recovery is None else state.recovery.admin_token_epoch,
         catalogue=state.catalogue,
         holdout_offer_ids=state.holdout_offer_ids,
+        holdout_design=state.holdout_design,
         offer_ids=list(state.offer_numbers),
         segment_names=list(state.segments),
         accounts=list(accounts.values()),
@@ -224,6 +226,7 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     catalogue = replace(settings.catalogue, offers=tuple(sorted(offers, key=lambda offer: offer.number)))
     accounts, store_count = [], len(state.accounts)
     has_other_holdout = settings.holdout_offer_ids != state.holdout_offer_ids
+    has_other_holdout |= settings.holdout_design != state.holdout_design
     for source in settings.accounts:
         account, values = state.accounts.get(source.store_id), get_store_settings(source)
         if account is not None and get_store_settings(account) == values:
@@ -237,9 +240,8 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     keys = settings.aggregator_keys or None
     state.raise_cluster_version(settings.cluster_version)
     state.gateways, state.store_urls = settings.gateways, settings.store_urls
-    write_plan(
-        state, Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, keys, settings.default_budget)
-    )
+    plan = Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, keys, settings.default_budget)
+    write_plan(state, dataclasses.replace(plan, holdout_design=settings.holdout_design))
 
 
 def merge_store(state: CoordinatorState, source: Account, times: ContactTimes | None) -> tuple[Account, Contact | None]:

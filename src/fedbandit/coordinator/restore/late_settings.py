@@ -11,6 +11,7 @@ from typing import TypeVar, assert_never
 
 from msgspec.structs import replace
 
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.accounts import Account
@@ -90,6 +91,14 @@ def select_admin_token(*copies: Settings) -> tuple[bytes, int]:
     return newest.admin_token_hash, newest.admin_token_epoch
 
 
+def _merge_holdout_design(newer: Settings, copies: Iterable[Settings]) -> HoldoutDesign | None:
+    """A holdout that `newer` has stopped without knowing it keeps its record."""
+    if newer.holdout_design and newer.holdout_design.end_s is None:
+        return newer.holdout_design
+    design = max(filter(None, (each.holdout_design for each in copies)), key=lambda each: each.start_s, default=None)
+    return design and replace(design, end_s=design.end_s or newer.time_ms / 1000)
+
+
 def combine_settings(late: Settings, current: Settings) -> Settings:
     """Return `late` with the newer values of `current`, except the admin token and the outcomes of commands."""
     copies = (late, current)
@@ -120,6 +129,7 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
         ),
         accounts=[replace(account, is_holdout=account.store_id in holdout_ids) for account in _merge_accounts(copies)],
         holdout_offer_ids=holdout.holdout_offer_ids,
+        holdout_design=_merge_holdout_design(holdout, copies),
         default_budget=select_copy("default_budget").default_budget,
         aggregator_keys=select_copy("aggregator").aggregator_keys,
         gateways={

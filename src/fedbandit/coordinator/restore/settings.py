@@ -6,6 +6,7 @@ from typing import Self
 import msgspec
 
 from fedbandit.coordinator.audit.trail import AuditTrail
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.state.accounts import Account, Budget
@@ -57,6 +58,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     audit_trail: AuditTrail = ()
     gateways: dict[str, Gateway] = {}
     store_urls: tuple[str, ...] = ()
+    holdout_design: HoldoutDesign | None = None
     cluster_version: int = FIRST_CLUSTER_VERSION
 
     @property

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from fedbandit.coordinator.audit.trail import AuditTrail
+from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.results.released import EstimateHistory, OfferSummary
@@ -215,6 +216,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """By offer number, oldest first."""
     holdout_offer_ids: tuple[str, ...] = ()
     """What the stores of the holdout serve. Empty for every offer."""
+    holdout_design: HoldoutDesign | None = None
     offer_numbers: dict[str, int] = {}
     """Every offer of the catalogue or of a merged increment until it is archived, in ascending order of number."""
     offer_archive: OfferArchive = msgspec.field(default_factory=OfferArchive)
@@ -361,6 +363,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         key = (segment_name, is_holdout)
         if key not in self.store_catalogues:
             catalogue = self.catalogue.limit_to_store(segment_name, self.holdout_offer_ids if is_holdout else None)
+            if is_holdout and uses_existing_system(self.holdout_design):
+                catalogue = catalogue.limit_to_existing_system()
             self.store_catalogues[key] = Section.from_bytes(encode_catalogue(catalogue))
         return self.store_catalogues[key]
 

@@ -7,35 +7,14 @@ import itertools
 import random
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
+from fedbandit.coordinator.holdout.assignment import STORES_PER_GROUP, Assignment, Block
 from fedbandit.protocol.errors import ConfigurationError, InputError
 from fedbandit.protocol.files import write_atomically
 
 FILE_NAME = "holdout.json"
-STORES_PER_GROUP = 2
-"""The fewest from which a block's variance can be estimated."""
-
-
-class Block(msgspec.Struct, frozen=True):
-    """Stores of similar segment and traffic, split at random."""
-
-    holdout_ids: list[str]
-    learning_ids: list[str]
-
-
-class Assignment(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
-    start_s: float
-    end_s: float | None = None
-    offer_ids: tuple[str, ...]
-    blocks: list[Block]
-
-    @property
-    def holdout_ids(self) -> tuple[str, ...]:
-        return tuple(store_id for block in self.blocks for store_id in block.holdout_ids)
 
 
 def draw_blocks(

@@ -15,9 +15,10 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from fedbandit.admin.holdout.assignment import STORES_PER_GROUP, Block
+from fedbandit.coordinator.holdout.assignment import STORES_PER_GROUP, Block
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.protocol.errors import InputError
+from fedbandit.spreadsheets.respelling import check_respelled_ids
 
 CONFIDENCE = 0.95
 MIN_EFFECTIVE_SHARE = 1 / 3
@@ -46,6 +47,18 @@ class _Variance(NamedTuple):
 
     terms: FloatArray
     degrees: IntArray
+
+
+def describe_omitted_stores(blocks: Iterable[Block], totals: StoreTotals) -> list[str]:
+    """Return a warning for each kind of store that is left out. Raises `InputError` for IDs that were respelled."""
+    store_ids = {store_id for block in blocks for store_id in block.holdout_ids + block.learning_ids}
+    absent_ids, other_ids = sorted(store_ids - totals.keys()), sorted(totals.keys() - store_ids)
+    check_respelled_ids("store_id", other_ids, absent_ids)
+    return [
+        f"leaving out {len(ids):,} stores that {description}, such as {ids[0]!r}"
+        for description, ids in {"the file lacks": absent_ids, "were not in the draw": other_ids}.items()
+        if ids
+    ]
 
 
 def compare_groups(blocks: Iterable[Block], totals: StoreTotals) -> Comparison:
