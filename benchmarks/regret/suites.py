@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.regret.campaigns import CAMPAIGN_NAME, generate_campaign
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.demo.campaign import generate_peak_workload, plan_campaign
 from fedbandit.simulation.random_chains import get_checkouts_and_days
@@ -77,6 +78,10 @@ GROUPS = {
     "all-stores-matches": Group(["matches"], range(1, 3)),
     "600-matches": Group(["matches-600"], range(1, 3), store_count=3000),
     "eight-stores-matches": Group(["matches"], range(1, 7), store_count=8),
+    "campaigns": Group([CAMPAIGN_NAME], range(8)),
+    "late-campaigns": Group([CAMPAIGN_NAME], range(8), LATE),
+    "large-campaigns": Group([CAMPAIGN_NAME], range(4), store_count=12_000),
+    "large-late-campaigns": Group([CAMPAIGN_NAME], range(4), LATE, 12_000),
     "stress": Group(list(STRESS_SCENARIOS), range(1)),
     "half-year": Group(["half-year"], range(1)),
     "keyless": Group(CHAINS, range(48), {"keyed_share": 0.0}),
@@ -110,6 +115,8 @@ class Case(msgspec.Struct, frozen=True, order=True):
     def create_workload(self) -> Workload:
         if self.is_file:
             return load_workload(self.workload)
+        if self.workload == CAMPAIGN_NAME:
+            return generate_campaign(self.seed, GROUPS[self.group].store_count)
         if self.workload == LAUNCH_NAME:
             workload = generate_peak_workload(DEFAULT_STORE_COUNT, self.seed)
             return plan_campaign(LAUNCH_NAME, workload, LAUNCH_DURATION_S, 1.0).workload

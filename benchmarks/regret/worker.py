@@ -4,6 +4,7 @@ It runs against the source of any release, so it imports only what all of them h
 """
 
 import contextlib
+import dataclasses
 import json
 import pkgutil
 import sys
@@ -12,6 +13,7 @@ from unittest import mock
 
 import numpy as np
 
+from fedbandit.simulation import engine
 from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import load_learner_factory
 from fedbandit.simulation.population import StorePopulation
@@ -34,6 +36,7 @@ def sample_private_decisions(probability, seed: int):
     """Return a patch with which each store makes private decisions with `probability`, and their regret is weighted.
 
     That is unbiased for a learner whose shared decisions and uploads depend on no private decision.
+    It serves the revisions without `simulation.sampling`.
     """
     is_sampled = np.random.default_rng(seed).random(len(probability)) < probability
     # A ratio estimator: the sample's total traffic is scaled to the chain's.
@@ -67,13 +70,18 @@ def simulate_job(workload_path: str, learner: str, settings: dict, constants: di
     for name, value in constants.items():
         override_constant(name, value)
     create_learner = pkgutil.resolve_name(learner) if ":" in learner else load_learner_factory(learner)
+    if hasattr(engine, "summarize_sample"):
+        weights = pkgutil.resolve_name("fedbandit.simulation.sampling:draw_store_weights")(
+            workload, sample_size, settings.seed
+        )
+        settings, sample_size = dataclasses.replace(settings, store_weights=weights), 0
     probability = compute_sampling_probabilities(workload.peak_decisions_per_s, sample_size)
     is_sampled = probability.min() < 1
     with sample_private_decisions(probability, settings.seed) if is_sampled else contextlib.nullcontext():
         result = run_learner(workload, create_learner, settings)
     figures = result.statistics | summarize_regret(result.regret, result.best_value)
     figures |= {"regret": figures.pop("regret_per_store"), "cpu_time_s": time.process_time() - start_s}
-    if is_sampled:
+    if is_sampled or getattr(settings, "store_weights", None) is not None:
         del figures["worst_decile_value_lost_percent"]
     times_s = np.linspace(0, workload.duration_s, CURVE_POINT_COUNT + 1)
     return {

@@ -6,19 +6,19 @@ A learner sees the public `Campaign` and one `Step` at a time. Hidden rates stay
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from dataclasses import dataclass, fields, replace
+from dataclasses import dataclass, field, fields, replace
 from typing import Literal
 
 import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.protocol.clock import HOUR_S
+from fedbandit.simulation.compilation import compile_kernel
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE, get_outcome_window_s
 from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
 from fedbandit.simulation.workload import Campaign, Workload
 
 CUSTOMER_CLASS_COUNT = 8
-BLOCK_CELL_COUNT = 1_000_000
 MIN_STEP_DECISIONS = 5.0
 MIN_STEP_RANGE_S = (1.0, 300.0)
 STEP_GROWTH = 0.1
@@ -36,6 +36,7 @@ class Settings:
         end_s: Stop early. Learners still plan for the whole campaign.
         uses_match_levels: Whether the stores of `federated` and `local-only` pass a workload's match levels.
         level_lifts: Their catalogue's initial lifts.
+        store_weights: From `sampling.draw_store_weights`, for `federated` and `local-only`. None simulates all stores.
     """
 
     seed: int = 0
@@ -53,10 +54,39 @@ class Settings:
     uses_match_levels: bool = True
     level_lifts: tuple[float, ...] = ()
     min_delay_s: float = 0.0
+    store_weights: FloatArray | None = field(default=None, compare=False)
 
     @property
     def outcome_window_s(self) -> float:
         return self.outcome_delay_s + get_outcome_window_s(self.redemption_delay_s)
+
+
+@compile_kernel
+def _average_contexts(
+    rates: FloatArray, offers: IndexArray, multipliers: FloatArray, class_values: FloatArray
+) -> FloatArray:
+    """Replace the `rates` of `offers` by their means over the contexts. Return the mean best value by store and class.
+
+    `multipliers` is by entry of `offers` and context, and `class_values` by class and entry.
+    """
+    best_value, context_rates = np.empty((len(rates), len(class_values))), np.empty(multipliers.shape[1])
+    for store in range(len(rates)):
+        best = np.zeros((len(class_values), len(context_rates)))
+        for column in range(len(offers)):
+            offer, total = offers[column], 0.0
+            rate = rates[store, offer]
+            for context in range(len(context_rates)):
+                context_rates[context] = min(rate * multipliers[column, context], 1.0)
+                total += context_rates[context]
+            rates[store, offer] = total / len(context_rates)
+            for index in range(len(class_values)):
+                value = class_values[index, column]
+                if value > 0.0:
+                    for context in range(len(context_rates)):
+                        best[index, context] = max(best[index, context], value * context_rates[context])
+        for index in range(len(class_values)):
+            best_value[store, index] = best[index].mean()
+    return best_value
 
 
 class Customers:
@@ -64,7 +94,8 @@ class Customers:
 
     Customers fall into equally frequent classes, each eligible for a fixed subset of the offers. Contexts are
     independent of classes. `rates` are the means over the contexts, which a learner that ignores them faces, and
-    `best_value` is the mean of each context's best.
+    `best_value` is the mean of each context's best. `extrapolated_regret` is the part of a sampled store's `regret`
+    that stands for other stores.
     """
 
     def __init__(self, workload: Workload, settings: Settings, rng: np.random.Generator) -> None:
@@ -72,7 +103,7 @@ class Customers:
         self.streams = create_streams(workload.store_count, workload.offer_count, rng)
         class_count = 1 if settings.eligibility == 1.0 else CUSTOMER_CLASS_COUNT
         self._is_eligible = rng.random((class_count, workload.offer_count)) < settings.eligibility
-        self.regret = np.zeros(workload.store_count)
+        self.regret, self.extrapolated_regret = np.zeros((2, workload.store_count))
         self._period: tuple[int, bytes] | None = None
         self.set_time(0.0)
 
@@ -86,16 +117,10 @@ class Customers:
         self._period, self.active, self.rates = period, active, workload.redemption_rate[phase].astype(float)
         self.base_rates = workload.redemption_rate[phase]  # A context's multiplier applies to these.
         self.can_serve = self._is_eligible & self.active  # Shape (classes, offers).
-        self.best_value = np.empty((workload.store_count, len(self.can_serve)))
-        contexts = self.contexts
-        multiplier = np.ones((1, 1)) if contexts is None else contexts.context_multiplier[:, active]
-        block_size = max(1, BLOCK_CELL_COUNT // max(1, len(multiplier) * active.sum()))
-        for start in range(0, workload.store_count, block_size):
-            block = slice(start, start + block_size)
-            rates = np.minimum(self.rates[block, None, active] * multiplier, 1.0)
-            self.rates[block, active], values = rates.mean(axis=1), rates * workload.offer_value[active]
-            for index, row in enumerate(self.can_serve[:, active]):
-                self.best_value[block, index] = values[..., row].max(axis=2, initial=0.0).mean(axis=1)
+        contexts, offers = self.contexts, np.flatnonzero(active)
+        multipliers = np.ones((1, len(offers))) if contexts is None else contexts.context_multiplier[:, offers]
+        class_values = (self.can_serve * workload.offer_value).take(offers, axis=1)
+        self.best_value = _average_contexts(self.rates, offers, np.array(multipliers.T, float, order="C"), class_values)
 
 
 @dataclass
@@ -179,6 +204,7 @@ class Result:
     curve_time_s: FloatArray
     curve_regret_per_store: FloatArray
     statistics: dict[str, float]
+    extrapolated_regret: FloatArray
 
 
 def summarize_regret(regret: FloatArray, best_value: FloatArray) -> dict[str, float]:
@@ -196,13 +222,32 @@ def summarize_regret(regret: FloatArray, best_value: FloatArray) -> dict[str, fl
     }
 
 
+def summarize_sample(result: Result, store_weights: FloatArray | None) -> dict[str, float]:
+    """Return the figures of `summarize_regret` for a run with `store_weights`, and the error that sampling adds."""
+    summary = summarize_regret(result.regret, result.best_value)
+    if store_weights is None:
+        return summary
+    stores = np.flatnonzero(store_weights * result.best_value)
+    weights, best_value = store_weights[stores], result.best_value[stores]
+    shares = (result.regret - result.extrapolated_regret)[stores] / best_value
+    order = np.argsort(-shares)
+    decile_weights = np.diff(np.minimum(weights[order].cumsum(), weights.sum() / 10), prepend=0.0) * best_value[order]
+    values = weights * best_value / (weights @ best_value)
+    residuals = values * (shares - values @ shares)
+    return summary | {
+        "worst_decile_value_lost_percent": float(100 * decile_weights @ shares[order] / (decile_weights.sum() or 1.0)),
+        "sampled_store_count": float(np.count_nonzero(store_weights)),
+        "sampling_error_percent": float(100 * np.sqrt((1 - 1 / weights) @ residuals**2)),
+    }
+
+
 def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Settings) -> Result:
     """Run one learner. Equal `settings` give every learner the same checkouts and the same outcome streams."""
     traffic_rng, customer_rng, step_rng = np.random.default_rng(settings.seed).spawn(3)
     if workload.contexts is not None:
         settings = replace(settings, keyed_share=float(workload.contexts.context_has_key.mean()))
     # A copy of the public fields, because `workload` itself would give the learner the hidden rates.
-    campaign = Campaign(**{field.name: getattr(workload, field.name) for field in fields(Campaign)})
+    campaign = Campaign(**{each.name: getattr(workload, each.name) for each in fields(Campaign)})
     campaign = replace(campaign, offer_end_s=np.minimum(workload.offer_end_s, workload.duration_s))
     learner = create_learner(campaign, settings)
     customers = Customers(workload, settings, customer_rng)
@@ -231,7 +276,8 @@ def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Se
         curve.append((end_s, float(customers.regret.mean())))
         start_s, max_step_s = end_s, step.max_next_step_s
     curve_time_s, curve_regret = np.array(curve).T
-    return Result(customers.regret, best_value, curve_time_s, curve_regret, learner.get_statistics())
+    statistics = learner.get_statistics()
+    return Result(customers.regret, best_value, curve_time_s, curve_regret, statistics, customers.extrapolated_regret)
 
 
 def _choose_step_s(

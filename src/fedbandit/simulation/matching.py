@@ -23,13 +23,18 @@ class PopulationLifts:
     """Every checkout passes its levels. Levels above the workload's highest are left out, which changes no estimate."""
 
     def __init__(
-        self, contexts: Contexts, store_count: int, level_lifts: tuple[float, ...], rng: np.random.Generator
+        self,
+        contexts: Contexts,
+        store_count: int,
+        chain_store_count: int,
+        level_lifts: tuple[float, ...],
+        rng: np.random.Generator,
     ) -> None:
         self._contexts = Contexts._make(each[np.argsort(-contexts.context_has_key, kind="stable")] for each in contexts)
         self.level_count = int(contexts.context_match.max()) + 1
         self.state = MatchState.create(store_count, self.level_count, np.float32)
         self._initial_lifts = create_initial_lifts(level_lifts, self.level_count, parameters.MATCHING)
-        self._streams = create_streams(store_count, 1, rng)[:, 0].copy()
+        self._streams = create_streams(chain_store_count, 1, rng)[:, 0].copy()
         self._checkout_counts = np.zeros(store_count, np.int64)
 
     def set_offers(self, offers: IntArray, sources: IntArray) -> None:

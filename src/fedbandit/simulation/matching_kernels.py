@@ -28,9 +28,9 @@ class ContextArrays(NamedTuple):
     """
     Attributes:
         levels, multipliers: By context and column. The contexts with a customer key come first.
-        rates: By store and column, before the multiplier.
-        streams: By store, for drawing its contexts.
-        checkout_counts: By store, since an offer started.
+        rates: By store of the chain and column, before the multiplier.
+        streams: By store of the chain, for drawing its contexts.
+        checkout_counts: By store of the population, as all that follow, since an offer started.
         cells: Of the stores' `MatchState`.
         factors, redeemed: By store, level and column. The first multiplies the index.
     """
@@ -53,7 +53,6 @@ def _draw_integer(stream: np.void, count: int) -> int:
 
 @register_callee
 def _serve_batch(
-    table: Table,
     step: StepArrays,
     contexts: ContextArrays,
     store: int,
@@ -63,14 +62,28 @@ def _serve_batch(
     count: int,
     rate_factor: float,
 ) -> int:
-    """Show one offer to `count` equal customers, and return their redemptions."""
-    best_value, level = 0.0, contexts.levels[context, column]
+    """Show one offer to `count` equal customers of the chain's `store`, and return their redemptions."""
+    best_value = 0.0
     for each in range(len(step.offers)):
         each_rate = min(contexts.rates[store, each] * contexts.multipliers[context, each], np.float32(1))
         best_value = max(best_value, step.class_values[customer_class, each] * each_rate)
     rate = min(contexts.rates[store, column] * contexts.multipliers[context, column], np.float32(1))
     redeemed = draw_redemptions(step.streams[store, step.offers[column]], count, float(rate) * rate_factor)
     step.regret[store] += count * (best_value - step.class_values[customer_class, column] * rate)
+    return redeemed
+
+
+@register_callee
+def _record_batch(
+    table: Table,
+    step: StepArrays,
+    contexts: ContextArrays,
+    store: int,
+    column: int,
+    level: int,
+    count: int,
+    redeemed: int,
+) -> None:
     step.shown[store, column] += count
     step.redeemed[store, column] += redeemed
     table[layout.NEW_COUNT, store, column] += count * contexts.cells[match_layout.LIFT, store, level, column]
@@ -80,13 +93,12 @@ def _serve_batch(
     else:
         table[layout.NEW_REDEEMED, store, column] += redeemed
         contexts.cells[match_layout.REDEEMED, store, level, column] += redeemed
-    return redeemed
 
 
 @register_callee
 def _sample_levels(step: StepArrays, contexts: ContextArrays, store: int, count: int) -> None:
     """Add the samples that `count` more checkouts give. They have their own contexts, unlike those of a batch."""
-    start, stream = contexts.checkout_counts[store], contexts.streams[store]
+    start, stream = contexts.checkout_counts[store], contexts.streams[step.stores[store]]
     contexts.checkout_counts[store] = end = start + count
     sample_count = max(min(end, match_layout.FULL_SAMPLE_COUNT) - start, 0)
     if not sample_count:
@@ -120,7 +132,8 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
         assert len(source_hash) > 0
         class_count, column_count = step.class_values.shape
         for row, store in enumerate(stores):
-            count, stream = counts[row], contexts.streams[store]
+            count, chain_store = counts[row], step.stores[store]
+            stream = contexts.streams[chain_store]
             while count > 0:
                 context, customer_class = (
                     _draw_integer(stream, len(contexts.levels)),
@@ -134,10 +147,14 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
                         column, best_score = each, score
                 batch_size = min(count, max(1, counts[row] // MIN_DRAW_COUNT))
                 if column >= 0:
-                    lift = contexts.cells[match_layout.LIFT, store, contexts.levels[context, column], column]
+                    level = int(contexts.levels[context, column])
+                    lift = contexts.cells[match_layout.LIFT, store, level, column]
                     size = store_kernels.compute_batch_size(table, store, column, step.batch_growth) / lift
                     batch_size = max(1, int(min(batch_size, size)))
-                    _serve_batch(table, step, contexts, store, column, context, customer_class, batch_size, 1.0)
+                    redeemed = _serve_batch(
+                        step, contexts, chain_store, column, context, customer_class, batch_size, 1.0
+                    )
+                    _record_batch(table, step, contexts, store, column, level, batch_size, redeemed)
                     indexes[store, column] = compute_column_index(table, store, column, parameters)
                 count -= batch_size
                 _sample_levels(step, contexts, store, batch_size)
@@ -148,6 +165,7 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
         step: StepArrays,
         contexts: ContextArrays,
         stores: IntArray,
+        members: IntArray,
         columns: IntArray,
         counts: IntArray,
         rate_factors: FloatArray,
@@ -156,7 +174,8 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
     ) -> IntArray:
         """Offer `columns[i]` to `counts[i]` customers of `stores[i]`. Return the counts served and redeemed.
 
-        Unless `levels[i]` is negative, only the customers with that level are served.
+        Unless `levels[i]` is negative, only the customers with that level are served. `members[i]` is the store's index
+        in the population, or negative.
         """
         assert len(source_hash) > 0
         totals, keyed_count = np.zeros((2, len(stores)), np.int64), contexts.keyed_count
@@ -168,12 +187,15 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
                     context = keyed_count + _draw_integer(stream, len(contexts.levels) - keyed_count)
                 else:
                     context = _draw_integer(stream, keyed_count)
-                has_level = levels[row] < 0 or levels[row] == contexts.levels[context, column]
-                if has_level and step.class_values[customer_class, column] > 0.0:
-                    totals[0, row] += 1
-                    totals[1, row] += _serve_batch(
-                        table, step, contexts, store, column, context, customer_class, 1, rate_factors[row]
+                level = int(contexts.levels[context, column])
+                if (levels[row] < 0 or levels[row] == level) and step.class_values[customer_class, column] > 0.0:
+                    redeemed = _serve_batch(
+                        step, contexts, store, column, context, customer_class, 1, rate_factors[row]
                     )
+                    totals[0, row] += 1
+                    totals[1, row] += redeemed
+                    if members[row] >= 0:
+                        _record_batch(table, step, contexts, members[row], column, level, 1, redeemed)
         return totals
 
     return serve_matched_customers, serve_matched_runs

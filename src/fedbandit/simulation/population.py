@@ -22,7 +22,7 @@ from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, 
 from fedbandit.simulation.store_kernels import StepArrays, serve_customers
 from fedbandit.simulation.workload import MATCH_LEVEL_COUNT, Campaign
 
-NO_COLUMN = -1
+NO_COLUMN = NO_MEMBER = -1
 REFRESH_CELL_COUNT = 8000
 """The stores times the offers of one refresh, at which its arrays stay in the processor's cache."""
 
@@ -40,6 +40,8 @@ class StorePopulation:
     """One `StoreLearner` per store, each with its own model. All start without one.
 
     In every step, call `run_shared_decisions` any number of times and then `run_private_decisions` once.
+    With `Settings.store_weights`, only the sampled stores have a learner. The tables and the private methods index
+    these members, and the public methods the chain's stores.
     """
 
     def __init__(
@@ -49,7 +51,10 @@ class StorePopulation:
         self._records_outcomes = records_outcomes or self._is_delayed
         self._campaign, self._settings, self._batch_growth = campaign, settings, batch_growth
         self._rng = np.random.default_rng([settings.seed, 1])
-        store_count = campaign.store_count
+        self._weights = np.ones(campaign.store_count) if settings.store_weights is None else settings.store_weights
+        self._stores, self._members = np.flatnonzero(self._weights), np.full(campaign.store_count, NO_MEMBER)
+        store_count = len(self._stores)
+        self._members[self._stores] = np.arange(store_count)
         self.evidence, self.schedule = layout.create_evidence(store_count, 0), layout.create_schedule(store_count, 0.0)
         self.index_table = np.zeros((layout.INDEX_ROW_COUNT, store_count, 0), np.float32)
         self.offers = np.zeros(0, np.int64)
@@ -67,6 +72,9 @@ class StorePopulation:
 
     def set_model(self, stores: IntArray, model: SegmentModel) -> None:
         """Give `stores` the prior in `model`, whose offer numbers are the campaign's offer indexes."""
+        stores = self._members[stores]
+        if not len(stores := stores[stores != NO_MEMBER]):
+            return
         if not self._free_slots:
             self._reclaim_slots()
         slot = self._free_slots.pop()
@@ -93,7 +101,9 @@ class StorePopulation:
         self._start_step(step)
         if not len(self.offers):
             return np.zeros_like(counts), np.zeros_like(counts)
-        is_active = self.columns[offers] != NO_COLUMN
+        members = self._members[stores]
+        is_member = members != NO_MEMBER
+        is_active = is_member & (self.columns[offers] != NO_COLUMN)
         if self.lifts is None:
             shown, redeemed = step.serve_offers(stores, offers, counts, rate_factors)
         else:
@@ -102,6 +112,7 @@ class StorePopulation:
                 self._create_step_arrays(step),
                 self.lifts.get_arrays(step.customers),
                 stores,
+                members,
                 self.columns[offers],
                 counts,
                 np.full(len(stores), rate_factors),
@@ -109,11 +120,11 @@ class StorePopulation:
                 np.full(len(stores), levels),
             )
             np.subtract.at(step.decision_count, stores, shown)
-        np.add.at(self.schedule[layout.NEW_CHECKOUT_COUNT], stores, shown)
-        self.schedule[layout.LAST_CHECKOUT_S, stores] = step.start_s
-        self._has_stale_indexes[stores] = True
+        np.add.at(self.schedule[layout.NEW_CHECKOUT_COUNT], members[is_member], shown[is_member])
+        self.schedule[layout.LAST_CHECKOUT_S, members[is_member]] = step.start_s
+        self._has_stale_indexes[members[is_member]] = True
         if self.lifts is None and is_active.any():
-            cells = stores[is_active], self.columns[offers[is_active]]
+            cells = members[is_active], self.columns[offers[is_active]]
             np.add.at(self.index_table[layout.NEW_COUNT], cells, shown[is_active])
             np.add.at(self._shown, cells, shown[is_active])
             np.add.at(self._redeemed, cells, redeemed[is_active])
@@ -128,15 +139,19 @@ class StorePopulation:
             return Outcomes._make(np.zeros((4, 0), np.int64)) if self._records_outcomes else None
         if step.decision_count.any():
             self._report_redemptions(step.start_s)
+            customers, previous_regret = step.customers, step.customers.regret.copy()
             self._serve_stores(step)
+            extrapolated_regret = (self._weights - 1) * (customers.regret - previous_regret)
+            customers.regret += extrapolated_regret
+            customers.extrapolated_regret += extrapolated_regret
         step.decision_count[:] = 0
         if not self._records_outcomes:
             return None
         cells = stores, columns = np.divmod(np.flatnonzero(self._shown != 0), len(self.offers))
-        outcomes = Outcomes(stores, self.offers[columns], self._shown[cells], self._redeemed[cells])
+        outcomes = Outcomes(self._stores[stores], self.offers[columns], self._shown[cells], self._redeemed[cells])
         self._shown[cells] = self._redeemed[cells] = 0
         if self._is_delayed:
-            stores, offers = (np.repeat(each, outcomes.redeemed) for each in outcomes[:2])
+            stores, offers = (np.repeat(each, outcomes.redeemed) for each in (stores, outcomes.offers))
             labels = offers * MATCH_LEVEL_COUNT
             if self.lifts is not None:
                 labels += self.lifts.take_redeemed_levels(*cells)
@@ -148,7 +163,9 @@ class StorePopulation:
     def _start_step(self, step: Step) -> None:
         contexts, settings = step.customers.contexts, self._settings
         if self.lifts is None and contexts is not None and settings.uses_match_levels:
-            self.lifts = PopulationLifts(contexts, self._campaign.store_count, settings.level_lifts, self._rng)
+            self.lifts = PopulationLifts(
+                contexts, len(self._stores), len(self._members), settings.level_lifts, self._rng
+            )
         self._assign_columns(step.active, step.start_s)
 
     def _create_step_arrays(self, step: Step) -> StepArrays:
@@ -156,6 +173,7 @@ class StorePopulation:
         return StepArrays(
             self._is_delayed,
             self._batch_growth,
+            self._stores,
             self.offers,
             np.ascontiguousarray((customers.can_serve * self._campaign.offer_value)[:, self.offers]),
             customers.rates,
@@ -168,11 +186,13 @@ class StorePopulation:
 
     def _serve_stores(self, step: Step) -> None:
         """In each round, every store refreshes if that is due, and then serves until its next refresh."""
-        arrays, stores = self._create_step_arrays(step), np.flatnonzero(step.decision_count)
+        arrays, stores = self._create_step_arrays(step), np.flatnonzero(step.decision_count[self._stores])
+        if not len(stores):
+            return
         self._pack_priors(stores)
         served, is_due = np.zeros(len(stores), np.int64), self._has_changed_prior(stores)
         while len(stores):
-            total = step.decision_count[stores]
+            total = step.decision_count[self._stores[stores]]
             now_s = step.start_s + (step.end_s - step.start_s) * served / total
             is_due |= cohorts.is_refresh_due(
                 self.schedule[:, stores], now_s, self.priors.has_cycles[self.slots[stores]]
@@ -274,9 +294,9 @@ class StorePopulation:
             for table in (self.evidence, self.index_table)
         )
         self.offers, self.columns = offers, np.where(active, np.cumsum(active) - 1, NO_COLUMN)
-        shape = campaign.store_count, len(offers)
+        shape = len(self._stores), len(offers)
         self._shown, self._redeemed = np.zeros((2, *shape), np.int64)
-        self._indexes, self._has_stale_indexes = np.zeros(shape), np.ones(campaign.store_count, bool)
+        self._indexes, self._has_stale_indexes = np.zeros(shape), np.ones(shape[0], bool)
         self._applied_priors, self._has_new_prior[:] = np.zeros((2, *shape), np.float32), True
         self._packed_slots.clear()
         if len(offers):

@@ -29,13 +29,15 @@ class StepArrays(NamedTuple):
 
     Attributes:
         is_delayed: Whether redemptions are left for the caller to report.
+        stores: The store in each row of the population's tables.
         offers: The offer in each column.
         class_values: By class of customers and column, the offer's value, or 0 if the class is not eligible.
-        shown, redeemed: By store and column.
+        shown, redeemed: By row and column.
     """
 
     is_delayed: bool
     batch_growth: float
+    stores: IntArray
     offers: IntArray
     class_values: FloatArray
     rates: FloatArray
@@ -100,6 +102,7 @@ def _compile_decisions() -> Callable[
         assert len(source_hash) > 0
         class_count, column_count = step.class_values.shape
         for row, store in enumerate(stores):
+            chain_store = step.stores[store]
             for position in range(min(class_count, counts[row])):
                 count = (counts[row] + class_count - 1 - position) // class_count
                 customer_class = (position + rotations[row]) % class_count
@@ -113,10 +116,11 @@ def _compile_decisions() -> Callable[
                         break
                     offer, value = step.offers[column], step.class_values[customer_class, column]
                     batch_size = max(1, int(min(count, compute_batch_size(table, store, column, step.batch_growth))))
-                    rate = step.rates[store, offer]
-                    redeemed = draw_redemptions(step.streams[store, offer], batch_size, rate)
+                    rate = step.rates[chain_store, offer]
+                    redeemed = draw_redemptions(step.streams[chain_store, offer], batch_size, rate)
                     count -= batch_size
-                    step.regret[store] += batch_size * (step.best_value[store, customer_class] - value * rate)
+                    regret = step.best_value[chain_store, customer_class] - value * rate
+                    step.regret[chain_store] += batch_size * regret
                     step.shown[store, column] += batch_size
                     step.redeemed[store, column] += redeemed
                     table[layout.NEW_COUNT, store, column] += batch_size

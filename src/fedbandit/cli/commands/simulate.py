@@ -2,7 +2,11 @@
 
 import json
 import math
+import os
 import time
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import replace
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -11,9 +15,10 @@ import click
 from fedbandit.coordinator.admin.formatting import format_number
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
-from fedbandit.simulation.engine import Settings, run_learner, summarize_regret
+from fedbandit.simulation.engine import Settings, run_learner, summarize_sample
 from fedbandit.simulation.learners import list_learner_names, load_learner_factory
-from fedbandit.simulation.workload import load_workload
+from fedbandit.simulation.sampling import SAMPLED_LEARNERS, choose_sample_size, draw_store_weights
+from fedbandit.simulation.workload import Workload, load_workload
 
 DEFAULT_LEARNERS = ("federated", "centralized", "local-only")
 
@@ -28,6 +33,28 @@ class LearnerListCommand(click.Command):
                 expanded.append("--learners")
             expanded.append(argument)
         return super().parse_args(ctx, expanded)
+
+
+def simulate_summary(workload: Workload, settings: Settings, name: str) -> dict[str, float]:
+    """Return the entry of `learners` for the learner called `name`."""
+    if name not in SAMPLED_LEARNERS:
+        settings = replace(settings, store_weights=None)
+    start_s = time.monotonic()
+    result = run_learner(workload, load_learner_factory(name), settings)
+    summary = summarize_sample(result, settings.store_weights) | result.statistics
+    return summary | {"run_time_s": time.monotonic() - start_s}
+
+
+def format_summary(name: str, summary: dict[str, float]) -> str:
+    row = (
+        f"{name:<16}{format_number(summary['regret_per_store'], 1):>14}"
+        f"{format_number(summary['value_lost_percent'], 3):>11}%"
+        f"{format_number(summary['worst_decile_value_lost_percent'], 3):>13}%{summary['run_time_s']:>8.1f} s"
+    )
+    if "sampled_store_count" not in summary:
+        return row
+    error = format_number(summary["sampling_error_percent"], 3)
+    return f"{row}  (from {summary['sampled_store_count']:.0f} stores: value lost ± {error})"
 
 
 @click.command("simulate", cls=LearnerListCommand, context_settings={"show_default": True})
@@ -75,28 +102,34 @@ class LearnerListCommand(click.Command):
     default=0.0,
     help="A lower bound on the download interval that a view suggests.",
 )
+@click.option(
+    "--sample-stores",
+    "sample_size",
+    metavar="N",
+    type=click.IntRange(min=0),
+    help=f"The stores whose private decisions {' and '.join(SAMPLED_LEARNERS)} simulate, or 0 for all. "
+    "By default, as many as take about ten minutes.",
+)
 @click.option("--json", "json_path", type=click.Path(dir_okay=False, path_type=Path), help="Write the results here.")
-def command(workload_path: Path, names: tuple[str, ...], json_path: Path | None, **options: Any) -> None:
+def command(
+    workload_path: Path, names: tuple[str, ...], sample_size: int | None, json_path: Path | None, **options: Any
+) -> None:
     """Run learners on a workload in virtual time and print their regret."""
     for name, value in options.items():
         if isinstance(value, float) and not math.isfinite(value):
             raise InputError(f"{name} is {value}; expected a finite number")
     if json_path and not json_path.parent.is_dir():
         raise InputError(f"the directory of --json {json_path} does not exist")
-    factories = {name: load_learner_factory(name) for name in names}
-    workload, settings = load_workload(workload_path), Settings(**options)
+    for name in names:
+        load_learner_factory(name)
+    workload = load_workload(workload_path)
+    sample_size = choose_sample_size(workload) if sample_size is None else sample_size
+    settings = Settings(**options, store_weights=draw_store_weights(workload, sample_size, options["seed"]))
     click.echo(f"{'learner':<16}{'regret/store':>14}{'value lost':>12}{'worst decile':>14}{'run time':>10}")
-    summaries = {}
-    for name, factory in factories.items():
-        start_s = time.monotonic()
-        result = run_learner(workload, factory, settings)
-        run_time_s = time.monotonic() - start_s
-        summary = summarize_regret(result.regret, result.best_value)
-        summaries[name] = {**summary, **result.statistics, "run_time_s": run_time_s}
-        click.echo(
-            f"{name:<16}{format_number(summary['regret_per_store'], 1):>14}"
-            f"{format_number(summary['value_lost_percent'], 3):>11}%"
-            f"{format_number(summary['worst_decile_value_lost_percent'], 3):>13}%{run_time_s:>8.1f} s"
-        )
+    with ProcessPoolExecutor(min(len(names), len(os.sched_getaffinity(0))), get_context("spawn")) as executor:
+        futures = {executor.submit(simulate_summary, workload, settings, name): name for name in dict.fromkeys(names)}
+        for future in as_completed(futures):
+            click.echo(format_summary(futures[future], future.result()))
+    summaries = {name: future.result() for future, name in futures.items()}
     if json_path:
         json_path.write_text(json.dumps({"settings": options, "learners": summaries}, indent=2) + "\n")
