@@ -21,6 +21,8 @@ from fedbandit.learning.store.matching import state as match_layout
 from fedbandit.learning.store.matching.ranking import MatchedRanking
 from fedbandit.learning.store.matching.state import MatchState
 from fedbandit.learning.store.matching.store_lifts import StoreLifts
+from fedbandit.learning.store.paced_ranking import PacedRanking
+from fedbandit.learning.store.pacing import Quota
 from fedbandit.learning.store.priors import StorePriors
 from fedbandit.learning.store.refresh_job import RefreshJob
 from fedbandit.learning.store.saved_state import SavedState, decode_state, encode_state
@@ -74,6 +76,11 @@ class StoreLearner:
         self._live_ids: dict[str, None] | None = None
         """The offers that have not ended, paused or not. None after a start, when any offer may have ended since."""
         self.prior_values: dict[str, float] = {}
+        self._quotas: dict[str, Quota] = {}
+        self._print_counts: dict[str, int] = {}
+        self._blocked_ids: set[str] = set()
+        self._paced: PacedRanking | None = None
+        """`ranking`, if an active offer has a quota."""
         self._reset_ranking([])
         self._update_cohort_starts()
 
@@ -138,6 +145,31 @@ class StoreLearner:
         )
         self._reset_ranking(offer_ids)
 
+    def set_quotas(self, quotas: Mapping[str, Quota]) -> None:
+        """Pace the private decisions of these offers. A change makes a refresh due, and resets `has_ranking`.
+
+        The learner counts prints from `print_count` on, and ignores that field while an offer's quota is unchanged.
+        """
+        limits = {offer_id: quota._replace(print_count=0) for offer_id, quota in quotas.items()}
+        if limits == self._quotas:
+            return
+        self._print_counts = {
+            offer_id: self._print_counts[offer_id] if self._quotas.get(offer_id) == limit else quota.print_count
+            for (offer_id, limit), quota in zip(limits.items(), quotas.values(), strict=True)
+        }
+        self._quotas, self._job, self._has_new_prior = limits, None, True
+        self._blocked_ids &= limits.keys()
+        self._copy_counts()
+        self._reset_ranking(self.offer_ids)
+
+    def set_blocked(self, offer_id: str, is_blocked: bool) -> None:
+        """Stop or resume the selection of an offer that has a quota."""
+        if self._job is not None:
+            self._job.calls.append(partial(self.set_blocked, offer_id, is_blocked))
+        (self._blocked_ids.add if is_blocked else self._blocked_ids.discard)(offer_id)
+        if self._paced is not None and (column := self.ranking.columns.get(offer_id)) is not None:
+            self._paced.set_blocked(column, is_blocked)
+
     def sample_levels(self, match_levels: Mapping[str, int], eligible_offer_ids: Collection[str] | None) -> None:
         """Call it once for each checkout with levels. The view's rate is a mean over the eligible customers."""
         lifts = self._lifts
@@ -154,15 +186,27 @@ class StoreLearner:
             self._job.count_checkout()
         if offer_id is not None:
             self.add_decision(offer_id, level)
+        if self._paced is not None:
+            self._paced.advance_time(self._checked_s)
 
     def add_decision(self, offer_id: str, level: int = NO_MATCH_LEVEL) -> None:
         """Register a decision of a terminal or of an earlier process, which is no checkout and makes no refresh due."""
         if self._job is not None:
-            self._job.calls.append(partial(self.add_decision, offer_id, level))
+            self._job.calls.append(partial(self._repeat_decision, offer_id, level))
         if level == NO_MATCH_LEVEL:
             self.ranking.add_decision(offer_id)
         elif (column := self.ranking.columns.get(offer_id)) is not None:
             self.ranking.add_exposure(column, self._lifts.add_decision(level, column))
+        if offer_id in self._print_counts:
+            self._print_counts[offer_id] += 1
+            if self._paced is not None and (column := self.ranking.columns.get(offer_id)) is not None:
+                self._paced.add_print(column)
+
+    def _repeat_decision(self, offer_id: str, level: int) -> None:
+        """Apply a decision to the result of a refresh. `_print_counts` has it already."""
+        if offer_id in self._print_counts:
+            self._print_counts[offer_id] -= 1
+        self.add_decision(offer_id, level)
 
     def remove_decision(self, offer_id: str, decision_s: float, level: int = NO_MATCH_LEVEL) -> None:
         """Forget a decision that was never served. Its checkout still counts."""
@@ -225,7 +269,13 @@ class StoreLearner:
             lifts.totals[match_layout.CHECKOUT_COUNT] += count
         state = self._evidence.copy(), self._schedule.copy(), lifts
         self._job_checkout_count = count
-        self._job = RefreshJob(now_s, self.offer_ids, *state, self._level_lifts, self._active, self._priors)
+        quotas = {
+            self.ranking.columns[offer_id]: quota._replace(print_count=self._print_counts[offer_id])
+            for offer_id, quota in self._quotas.items()
+            if offer_id in self.prior_values
+        }
+        self._job = RefreshJob(now_s, self.offer_ids, *state, self._level_lifts, self._active, self._priors, quotas)
+        self._job.blocked_ids = frozenset(self._blocked_ids)
         return self._job
 
     def finish_refresh(self, job: RefreshJob) -> None:
@@ -236,6 +286,7 @@ class StoreLearner:
         if job.ranking is None:
             return
         self._evidence, self._schedule, self._rates, self.ranking = job.evidence, job.schedule, job.rates, job.ranking
+        self._paced = job.ranking if isinstance(job.ranking, PacedRanking) else None
         self._schedule[layout.DECISION_START_S + layout.LAST] -= self._clock_offset_s or 0.0
         self._update_cohort_starts()
         self._new_checkout_count -= self._job_checkout_count
@@ -301,7 +352,7 @@ class StoreLearner:
         index_table[[layout.NEW_COUNT, layout.NEW_REDEEMED]] = self._evidence[_NEW_ROWS, 0]
         factors = np.ones((MATCH_LEVEL_COUNT, len(offer_ids)))
         self.ranking = MatchedRanking(offer_ids, index_table, np.zeros(len(offer_ids)), factors)
-        self.has_ranking = False
+        self.has_ranking, self._paced = False, None
 
     def _update_cohort_starts(self) -> None:
         self._cohort_starts_s: list[float] = self._schedule[layout.DECISION_START_S + 1 : layout.START_S, 0].tolist()

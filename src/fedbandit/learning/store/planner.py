@@ -6,7 +6,7 @@ the checkouts.
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Annotated, Literal
 
 import msgspec
@@ -57,6 +57,7 @@ class SharingStatus:
         accepts_keyless: False once the unsealed increment takes no more keyless decisions, as after a restart.
         report_lag_s: Terminals may still hold reports from this long ago, so a seal is later by as much.
         has_levels: Whether the store serves the demands of match levels.
+        shared_limits: By capped offer's ID, the shared decisions that its reserve has left.
     """
 
     now_s: float
@@ -73,6 +74,7 @@ class SharingStatus:
     accepts_keyless: bool = True
     report_lag_s: float = 0.0
     has_levels: bool = False
+    shared_limits: Mapping[str, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -303,7 +305,8 @@ class StorePlanner:
         offer_ids = {offer.number: offer.offer_id for offer in self._catalogue.offers if offer.is_active(now_s)}
         numbers = np.fromiter(offer_ids, np.int64)
         has_keyless_budget = np.array([status.keyless_budget_left >= cost])
-        if len(policy.start_plans(_STORE, model.get_demands(numbers), numbers, has_keyless_budget, now_s)):
+        limits = np.array([[max(status.shared_limits.get(each, math.inf), 0) for each in offer_ids.values()]], float)
+        if len(policy.start_plans(_STORE, model.get_demands(numbers), numbers, has_keyless_budget, now_s, limits)):
             self._plan_offer_ids = [
                 offer_ids[number] for number in policy.offers[0].tolist() if number != sharing.NO_OFFER
             ]

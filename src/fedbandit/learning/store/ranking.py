@@ -20,15 +20,22 @@ SHORTLIST_LENGTH = 16
 
 
 class Ranking:
-    """Counts decisions and redemptions, and keeps the highest index. An inactive offer has the value 0."""
+    """Counts decisions and redemptions, and keeps the highest index. An inactive offer has the value 0.
 
-    def __init__(self, offer_ids: list[str], table: FloatArray, values: FloatArray) -> None:
+    `paces` multiply `values`. They depend on outcomes, so they do not select which indexes are computed.
+    """
+
+    def __init__(
+        self, offer_ids: list[str], table: FloatArray, values: FloatArray, paces: FloatArray | float = 1.0
+    ) -> None:
+        is_active, values = values > 0, values * paces
         self._offer_ids, self._values = offer_ids, values.tolist()
         self.columns = {offer_id: column for column, offer_id in enumerate(offer_ids)}
         self._counters: list[list[float]] = table.T.tolist()
         self._parameters = parameters.STORE
-        is_active, indexes = values > 0, np.full(len(values), INACTIVE)
+        indexes = np.zeros(len(values))
         indexes[is_active] = values[is_active] * compute_index(*table[:, is_active], self._parameters)  # type: ignore[call-arg]
+        indexes = np.where(values > 0, indexes, INACTIVE)
         self._indexes: list[float] = indexes.tolist()
         self.leader_id: str | None = None
         self._leader = -1
@@ -60,6 +67,26 @@ class Ranking:
         self._counters[column][NEW_REDEEMED] += 1.0
         if column != self._leader:
             self._update_follower(column)
+
+    def has_value(self, offer_id: str) -> bool:
+        """Return whether the offer can be selected: it is active, and no quota stops it."""
+        return offer_id in self.columns and bool(self._values[self.columns[offer_id]])
+
+    def set_value(self, column: int, value: float) -> None:
+        """Change the value of an offer that was active at the refresh."""
+        self._values[column] = value
+        if value:
+            self._update_index(column)
+        else:
+            self._indexes[column] = INACTIVE
+        if column == self._leader:
+            self._cleared_count = 0.0
+            if self._indexes[column] <= self._runner_up_bound:
+                self._find_leader()
+        elif self._indexes[column] > self._runner_up_bound:
+            if self.leader_id is not None:
+                self._update_index(self._leader)
+            self._find_leader()
 
     def select_best_offer(self, offer_ids: Collection[str]) -> str | None:
         """Return the active offer with the highest index among `offer_ids`."""
@@ -132,7 +159,7 @@ class Ranking:
 
     def _set_leader(self, column: int) -> None:
         indexes, best_index = self._indexes, self._indexes[column]
-        self.leader_id, self._leader = self._offer_ids[column], column
+        self.leader_id, self._leader = (None, -1) if best_index == INACTIVE else (self._offer_ids[column], column)
         self._cleared_count, self._lookahead_count = 0.0, 0
         indexes[column] = INACTIVE
         self._runner_up_bound = max(indexes)

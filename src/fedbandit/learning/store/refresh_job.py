@@ -7,13 +7,15 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.store import cohorts, parameters, posterior
+from fedbandit.learning.store import cohorts, pacing, parameters, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.active_offers import ActiveOffers
 from fedbandit.learning.store.matching import parameters as match_parameters
 from fedbandit.learning.store.matching.ranking import MatchedRanking
 from fedbandit.learning.store.matching.refresh import create_initial_lifts, refresh_lifts
 from fedbandit.learning.store.matching.state import MatchState
+from fedbandit.learning.store.paced_ranking import PacedRanking
+from fedbandit.learning.store.pacing import Quota
 from fedbandit.learning.store.priors import StorePriors
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT
 
@@ -29,6 +31,7 @@ class RefreshJob:
 
     Attributes:
         lifts: None in a store that has no match levels.
+        quotas: By column, for the active offers that have one.
         calls: The learner's updates since the job was created, which it repeats on the job's result.
     """
 
@@ -40,6 +43,8 @@ class RefreshJob:
     level_lifts: tuple[float, ...]
     active: ActiveOffers | None
     priors: StorePriors | None
+    quotas: dict[int, Quota] = field(default_factory=dict)
+    blocked_ids: frozenset[str] = frozenset()
     ranking: MatchedRanking | None = None
     rates: FloatArray = field(default_factory=lambda: np.zeros(0))
     calls: list[Callable[[], None]] = field(default_factory=list)
@@ -98,4 +103,10 @@ class RefreshJob:
                 evidence[..., columns] = active_evidence
             index_table[:, columns], values[columns] = refresh.index_table[:, 0], active.values
             self.rates = refresh.rates[0].astype(float)
+            if self.quotas:
+                redemptions = np.zeros((2, len(values)))
+                redemptions[:, columns] = pacing.count_redemptions(active_evidence[:, 0], refresh.reported_shares[0])
+                paced = self.quotas, redemptions, self.blocked_ids, self.now_s
+                self.ranking = PacedRanking(self.offer_ids, index_table, values, factors, *paced)
+                return
         self.ranking = MatchedRanking(self.offer_ids, index_table, values, factors)

@@ -26,6 +26,8 @@ MAX_KEYLESS_SPAN_S = 12 * HOUR_S
 """Of the keyless decisions in one increment. The privacy guarantee for daily visitors depends on it."""
 MAX_PLAN_S = 0.8 * DAY_S
 """A plan that starts in the morning does not take a few more decisions after the night, which would delay its seal."""
+MIN_RUN_SHARE = 0.2
+"""Of the requested length. A capped offer's reserve must allow this much, or the run would be mostly noise."""
 LEVEL_COUNT_COST_SHARE = 0.2
 """Few customers have a high match level, so the count of a run that names it needs more of the budget."""
 RATE_MEMORY_S = HOUR_S
@@ -53,6 +55,7 @@ class SharingPolicy:
         self.offers = np.full((count, MAX_RUN_COUNT), NO_OFFER)
         self.run_lengths = np.zeros((count, MAX_RUN_COUNT), np.int64)
         self.remaining_count = np.zeros(count, np.int64)
+        self._max_first_lengths = np.full(count, np.inf)
         self.slot_id = np.zeros(count, np.int64)
         self.panel_slot_ids = np.zeros((count, MAX_DEMAND_COUNT), np.int64)
         """By demand, the last slot in which the store was on the panel."""
@@ -93,10 +96,12 @@ class SharingPolicy:
         offer_numbers: IntArray,
         has_keyless_budget: BoolArray,
         now_s: float,
+        limits: FloatArray | None = None,
     ) -> IntArray:
         """Start a plan at each of `stores` that is on a panel, and return those. None of `stores` may have a plan.
 
-        The arrays of `demands` follow `offer_numbers`, which are the offers that the stores can serve now.
+        The arrays of `demands` follow `offer_numbers`, which are the offers that the stores can serve now. `limits`
+        are by store and offer: the shared decisions that the reserve of a capped offer has left.
         """
         checkouts, duration_s, keyed, unspent = self.traffic[:, stores]
         unspent_share = (unspent + 0.5) / (checkouts + 1.0)
@@ -122,7 +127,11 @@ class SharingPolicy:
                     NO_OFFER
                 )
                 self.slot_id[members] = self.panel_slot_ids[members, index] = slot_ids[is_drawn]
-                self._choose_runs(members, index, demand, offer_numbers, rates[is_drawn], is_final[is_drawn], now_s)
+                max_lengths = (
+                    np.full((len(members), len(offer_numbers)), np.inf) if limits is None else limits[is_drawn]
+                )
+                supply = rates[is_drawn], is_final[is_drawn], max_lengths
+                self._choose_runs(members, index, demand, offer_numbers, *supply, now_s)
                 can_start &= self.remaining_count[stores] == 0
         return stores[self.remaining_count[stores] > 0]
 
@@ -152,6 +161,7 @@ class SharingPolicy:
         offer_numbers: IntArray,
         rates: FloatArray,
         is_final: BoolArray,
+        max_lengths: FloatArray,
         now_s: float,
     ) -> None:
         """`rates` are the checkouts per second that can contribute."""
@@ -159,8 +169,11 @@ class SharingPolicy:
         draws = lottery.draw_offer_numbers(keys[:, None], slot_ids[:, None], offer_numbers)
         measured_count = (measured != NO_OFFER).sum(axis=1)
         is_open = (demand.weight > 0) & (measured[:, : measured_count.max(), None] != offer_numbers).all(axis=1)
+        is_open &= max_lengths >= MIN_RUN_SHARE * demand.run_length
         order = np.argsort(np.where(is_open, draws / np.maximum(demand.weight, 1e-9), np.inf))[:, :MAX_RUN_COUNT]
-        lengths = np.ceil(demand.run_length[order]).astype(np.int64)
+        max_lengths = np.take_along_axis(max_lengths, order, 1)
+        lengths = np.minimum(np.ceil(demand.run_length[order]), max_lengths).astype(np.int64)
+        self._max_first_lengths[stores] = max_lengths[:, 0]
         final_duration_s = min(constants.FINAL_DURATION_FACTOR * demand.plan_duration_s, MAX_KEYLESS_SPAN_S)
         duration_s = np.where(is_final, final_duration_s, demand.plan_duration_s)
         capacity = np.minimum(rates * duration_s, MAX_PLAN_DECISION_COUNT)
@@ -207,6 +220,7 @@ class SharingPolicy:
             lacks_offer = (~is_known & (self.run_lengths[stores] > 0)).any(axis=1)
             self.wait_s[stores] = np.maximum(wait_s, self.wait_s[stores] * lacks_offer)
             lengths = np.array([demand.run_length for demand in demands])[demand_indexes, indexes[:, 0]]
+            lengths = np.minimum(lengths, self._max_first_lengths[stores])
             end_s = self.start_s[stores] + np.array([demand.plan_duration_s for demand in demands])[demand_indexes]
             is_extended = is_known[:, 0] & (lengths > 2 * self.run_lengths[stores, 0]) & (now_s < end_s)
             probabilities = np.array([demand.panel_probability for demand in demands])[demand_indexes]

@@ -36,15 +36,22 @@ def compute_batch_exposure(
 class MatchedRanking(Ranking):
     """`factors` multiply the indexes, by level and column."""
 
-    def __init__(self, offer_ids: list[str], table: FloatArray, values: FloatArray, factors: FloatArray) -> None:
-        super().__init__(offer_ids, table, values)
+    def __init__(
+        self,
+        offer_ids: list[str],
+        table: FloatArray,
+        values: FloatArray,
+        factors: FloatArray,
+        paces: FloatArray | float = 1.0,
+    ) -> None:
+        super().__init__(offer_ids, table, values, paces)
         self._factors = factors
         self._batch_ends = [0.0] * len(offer_ids)
         """The `NEW_COUNT` up to which an offer's index is taken as unchanged."""
         self._levels: set[int] = set()
         """Those in `_orders`. The first checkout with levels fills it, so other stores do not pay."""
         self._seen_levels = {0}
-        self._active_columns = np.flatnonzero(values)
+        self._active_columns = np.flatnonzero(values * paces)
         self._active_count = len(self._active_columns)
         self._orders: list[list[_Pair]] = [[], []]
         """The best pairs of level 0 and those of the other levels, each best first."""
@@ -81,6 +88,16 @@ class MatchedRanking(Ranking):
     def add_redemption(self, column: int) -> None:
         super().add_redemption(column)
         if self._levels and self._values[column]:
+            self._update_scores(column)
+
+    def set_value(self, column: int, value: float) -> None:
+        was_active = bool(self._values[column])
+        super().set_value(column, value)
+        if was_active != bool(value):
+            self._active_columns = np.setxor1d(self._active_columns, [column], assume_unique=True)
+            self._active_count = len(self._active_columns)
+            self._levels, self._orders = set(), [[], []]  # The next selection lists the pairs again.
+        elif value and self._levels:
             self._update_scores(column)
 
     def score_levels(self, offer_ids: list[str]) -> FloatArray:

@@ -1,0 +1,134 @@
+"""How a store spends its quota of a capped offer. docs/learning.md states the rule.
+
+The offer's score is multiplied by a pace between 0 and 1, which is one minus its price as a share of the score. The
+pace depends only on the share of the quota that is left over the share of the time that is left. That ratio stays
+constant exactly when the rest is spent evenly, so every price at which use keeps up with time ends at the quota.
+
+Invariant: the use of a quota is private, and the limits of shared decisions do not depend on it.
+
+Only operators appear in the pace, so that floats, arrays and compiled code share it.
+"""
+
+import math
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from fedbandit.learning.arrays import FloatArray, Number
+from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.state import Table
+from fedbandit.protocol.clock import HOUR_S
+
+UNLIMITED = 1e18
+"""The quota of an offer without that cap. Compiled code sees only finite floats."""
+SHARED_SHARE = 0.2
+"""Of a quota, for shared decisions in the first half of its period. Paced private decisions have not needed it yet."""
+OPEN_SHARED_SHARE = 0.03
+"""The same for an offer without an end, whose reserve is never released."""
+MAX_EARLY_END_S, MAX_EARLY_END_SHARE = 12 * HOUR_S, 0.1
+"""The schedule ends this early, because a store may be closed in an offer's last hours."""
+_MIN_SHARE = 1e-9
+
+
+class PacingParameters(NamedTuple):
+    """A tuple, because compiled code cannot see a changed global."""
+
+    slope: float = 4.0  # The fall of the pace per unit of the ratio. Its inverse is the largest lead on the schedule.
+    open_margin: float = 0.5  # The standard deviations of the open redemptions that count as used.
+
+
+PACING = PacingParameters()
+
+
+class Quota(NamedTuple):
+    """A store's part of an offer's caps, over the offer's whole period.
+
+    Attributes:
+        start_s, end_s: In campaign time. An offer without an end is not slowed before its quota is used.
+        print_count: The store's prints so far.
+    """
+
+    prints: float = math.inf
+    redemptions: float = math.inf
+    start_s: float = 0.0
+    end_s: float = math.inf
+    print_count: int = 0
+
+
+class Schedule(NamedTuple):
+    """The quotas of some offers, as finite floats. Use is even until `end_s`, over `duration_s`."""
+
+    prints: FloatArray
+    redemptions: FloatArray
+    end_s: FloatArray
+    duration_s: FloatArray
+
+    @classmethod
+    def create(cls, prints: FloatArray, redemptions: FloatArray, start_s: FloatArray, end_s: FloatArray) -> Self:
+        duration_s = np.where(np.isfinite(end_s), np.maximum(end_s - start_s, 0.0), 0.0)
+        duration_s -= np.minimum(MAX_EARLY_END_SHARE * duration_s, MAX_EARLY_END_S)
+        end_s = np.where(duration_s > 0, start_s + duration_s, -UNLIMITED)
+        return cls(
+            np.minimum(prints, UNLIMITED), np.minimum(redemptions, UNLIMITED), end_s, np.maximum(duration_s, 1.0)
+        )
+
+
+def clip_negative(value: Number) -> Number:
+    return 0.5 * (value + abs(value))
+
+
+def compute_time_share(end_s: Number, duration_s: Number, now_s: Number) -> Number:
+    """Return the share of a `Schedule` that is left, from 0 to 1."""
+    return 1.0 - clip_negative(1.0 - clip_negative(end_s - now_s) / duration_s)
+
+
+def compute_pace(quota: Number, use: Number, time_share: Number, parameters: PacingParameters) -> Number:
+    """Return 1 for a store that is not ahead of its schedule, and 0 once `use` has reached `quota`."""
+    ratio = clip_negative(quota - use) / (quota + _MIN_SHARE) / (time_share + _MIN_SHARE)
+    return clip_negative(1.0 - parameters.slope * clip_negative(1.0 - ratio))
+
+
+def estimate_redemptions(
+    reported: Number,
+    open_exposure: Number,
+    new_count: Number,
+    new_redeemed: Number,
+    successes: Number,
+    trials: Number,
+    maturity: Number,
+    parameters: PacingParameters,
+) -> Number:
+    """Return the use of a redemption quota: the reported redemptions, the expected open ones, and a margin.
+
+    The first two arguments are those of `count_redemptions`, and the others are rows of the index table. A store can
+    print more after too few reports, but nothing undoes too many. The margin offsets that bias of a small quota.
+    """
+    size = successes + new_redeemed
+    expected = (open_exposure + (1.0 - maturity) * new_count) * size / (trials + maturity * new_count)
+    deviation = abs(expected + expected * expected / size) ** 0.5
+    use: Number = reported + new_redeemed + expected + parameters.open_margin * deviation
+    return use
+
+
+def count_redemptions(evidence: Table, reported_shares: Table) -> tuple[Table, Table]:
+    """Return the reported redemptions after a refresh, and the exposure whose redemptions are not reported yet."""
+    exposure, redeemed = (
+        evidence[layout.get_cohort_rows(row)].sum(axis=0) for row in (layout.EXPOSURE, layout.REDEEMED)
+    )
+    return redeemed, exposure * np.maximum(1.0 - reported_shares, 0.0)
+
+
+def compute_shared_share(start_s: Number, end_s: Number, now_s: float) -> FloatArray:
+    """Return the share of a quota that shared decisions may use in all. Private decisions get what they leave."""
+    return np.where(np.isfinite(end_s), SHARED_SHARE * (now_s < (start_s + end_s) / 2), OPEN_SHARED_SHARE)
+
+
+def compute_shared_limit(quota: Quota, view_rate: float, now_s: float) -> int:
+    """Return how many shared decisions the store may plan for the offer in all. `view_rate` is public."""
+    share = compute_shared_share(quota.start_s, quota.end_s, now_s)
+    return int(count_shared_decisions(quota.prints, quota.redemptions, view_rate, share))
+
+
+def count_shared_decisions(prints: Number, redemptions: Number, view_rate: Number, share: FloatArray) -> FloatArray:
+    decision_count = np.minimum(np.minimum(prints, UNLIMITED), redemptions / np.maximum(view_rate, layout.MIN_RATE))
+    return np.asarray(np.floor(share * decision_count))
