@@ -178,7 +178,7 @@ def test_outcome_window_with_two_whole_readings_is_refused(read_text):
 
 def test_workbook_is_named(read_text):
     with pytest.raises(InputError, match="a workbook"):
-        read_text(b"PK\x03\x04\xff")
+        read_text(b"PK\x03\x04\xff", read_stores)
 
 
 @given(

@@ -1,5 +1,6 @@
 """Options of the commands that read a CSV file or a date."""
 
+import dataclasses
 import functools
 from collections.abc import Callable
 from datetime import tzinfo
@@ -32,6 +33,9 @@ decimal_mark_option = click.option(
 date_order_option = click.option(
     "--date-order", type=click.Choice(DATE_ORDERS), help="Needed only for a date such as 01/02/2027."
 )
+_sheet_option = click.option(
+    "--sheet", "sheet_name", metavar="NAME", help="Needed only if several sheets of an XLSX file hold offers."
+)
 _time_zone_option = click.option(
     "--time-zone",
     default="UTC",
@@ -59,5 +63,17 @@ def add_csv_options(command: Callable[..., None]) -> Callable[..., None]:
         encoding: str, decimal_mark: str | None, date_order: str | None, time_zone: tzinfo, **arguments: Any
     ) -> None:
         command(csv_options=CsvOptions(encoding, decimal_mark, date_order, time_zone), **arguments)
+
+    return run_command
+
+
+def add_flyer_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Like `add_csv_options`, for a file of offers, which can also be a workbook."""
+
+    @_sheet_option
+    @add_csv_options
+    @functools.wraps(command)
+    def run_command(sheet_name: str | None, csv_options: CsvOptions, **arguments: Any) -> None:
+        command(csv_options=dataclasses.replace(csv_options, sheet_name=sheet_name), **arguments)
 
     return run_command

@@ -24,16 +24,23 @@ _UNIT_SECONDS = {
 }
 
 
+class NumberText(str):
+    """A workbook's numeric cell. Its point is the decimal mark, whatever mark the text cells have."""
+
+
 class AmountParser:
     """Parses one column. `decimal_mark` is "." or ",", or None to derive it from the column's unambiguous cells."""
 
     def __init__(self, column: Iterable[str], decimal_mark: str | None) -> None:
         self._decimal_mark = decimal_mark
         self._currency_symbol = ""
-        all_readings = (_get_readings(_split_currency_symbol(text)[1]) for text in set(column))
+        texts = {text for text in column if not isinstance(text, NumberText)}
+        all_readings = (_get_readings(_split_currency_symbol(text)[1]) for text in texts)
         self._proven_marks = {mark for readings in all_readings if len(readings) == 1 for mark in readings}
 
     def parse_amount(self, text: str) -> float:
+        if isinstance(text, NumberText):
+            return float(text)
         symbol, number_text = _split_currency_symbol(text)
         if symbol in _SUBUNIT_SYMBOLS:
             raise ValueError("is in a currency's subunit; write it in the main unit, like 0.95")
@@ -68,7 +75,7 @@ def parse_rate(text: str) -> float:
 
 def remove_grouping(text: str) -> str:
     """In a whole number, a separator before three digits groups thousands, unless they are zeros as in 30.000."""
-    grouped = _GROUPED_PATTERN.fullmatch(text)
+    grouped = None if isinstance(text, NumberText) else _GROUPED_PATTERN.fullmatch(text)
     return text.replace(grouped[1], "") if grouped and not re.fullmatch(r"\d+[.,]000", text) else text
 
 

@@ -32,7 +32,17 @@ from fedbandit.protocol.limits import (
 )
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, is_iana_name
 from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s, parse_rate
-from fedbandit.spreadsheets.table import MAX_REPORTED_ERROR_COUNT, Column, InputFile, Row, Table, read_table
+from fedbandit.spreadsheets.table import (
+    MAX_REPORTED_ERROR_COUNT,
+    WORKBOOK_SIGNATURES,
+    Column,
+    InputFile,
+    Row,
+    Table,
+    load_file,
+    locate_row,
+    read_table,
+)
 from fedbandit.spreadsheets.text_cells import (
     KeyColumn,
     is_total_label,
@@ -62,11 +72,12 @@ _OFFER_COLUMNS = (
     Column("offer_id", ("id",)),
     Column("name", ("offer_name",)),
     Column("value", ("offer_value",), is_numeric=True),
-    Column("start", ("start_date", "start_time", "starts", "valid_from"), is_required=False),
+    Column("start", ("start_date", "start_time", "starts", "valid_from"), is_required=False, is_date=True),
     Column(
         "end",
         ("end_date", "end_time", "ends", "valid_to", "valid_until", "expires", "expiry", "expiry_date"),
         is_required=False,
+        is_date=True,
     ),
     Column("outcome_window_s", ("outcome_window",), is_required=False, is_numeric=True),
     Column("min_delay_s", ("min_delay",), is_required=False, is_numeric=True),
@@ -92,6 +103,8 @@ class CsvOptions:
     time_zone: tzinfo = UTC
     max_error_count: int = MAX_REPORTED_ERROR_COUNT
     """Of a file of offers."""
+    sheet_name: str | None = None
+    """Of a workbook of offers. By default, the only visible sheet that has the required columns."""
 
 
 @dataclass(frozen=True)
@@ -173,7 +186,7 @@ def read_offer_updates(
     path: InputFile, options: CsvOptions, listed: Collection[Offer] | None
 ) -> tuple[list[Offer], tuple[str, ...]]:
     """Return the result of `read_offers`, and the fields of `Offer` that the file has no column for."""
-    table = read_columns(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options, MAX_OFFER_COUNT)
+    table = _read_flyer(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options)
     if table.titles.get("segments") == "segment" and _RANKING_TITLES.intersection(table.ignored_columns):
         raise InputError(
             f"{path}: in a ranking, the column segment says where an offer was measured; delete the column, "
@@ -184,6 +197,16 @@ def read_offer_updates(
         if column.name in table.titles and not any(row.cells[column.name] for row in table.rows):
             logger.warning("%s: the column %s is empty, and this version enforces no caps", path, column.name)
     return table.parse_rows(parser.parse_offer, options.max_error_count), parser.list_absent_fields(table.titles)
+
+
+def _read_flyer(path: InputFile, columns: Sequence[Column], options: CsvOptions) -> Table:
+    file = load_file(path)
+    if not file.content.startswith(WORKBOOK_SIGNATURES):
+        return read_columns(file, columns, options, MAX_OFFER_COUNT)
+    # Imported late, because openpyxl takes 0.1 s to import, and the client's distribution lacks it.
+    from fedbandit.spreadsheets.workbooks.tables import read_workbook_table
+
+    return _check_layout(read_workbook_table(file, columns, options.sheet_name, MAX_OFFER_COUNT), columns)
 
 
 def parse_offer_cells(cells: Mapping[str, str], date_order: str | None = None, time_zone: tzinfo = UTC) -> Offer:
@@ -325,14 +348,21 @@ def read_columns(
     path: InputFile, columns: Sequence[Column], options: CsvOptions, max_row_count: int, key_column_count: int = 3
 ) -> Table:
     """A row of data fills the first `key_column_count` columns."""
-    table = read_table(path, columns, options.encoding, max_row_count)
+    return _check_layout(read_table(path, columns, options.encoding, max_row_count), columns, key_column_count)
+
+
+def _check_layout(table: Table, columns: Sequence[Column], key_column_count: int = 3) -> Table:
+    """Warn of everything that is ignored, and remove a totals row."""
+    path = table.path
+    if table.ignored_sheets:
+        logger.warning("%s: ignoring the other sheets %s, which lack the columns", path, table.ignored_sheets)
     _check_titles(table, [column for column in columns[:key_column_count] if column.name in table.titles])
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)
         logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)
     key, *other_cells = (table.rows[-1].cells.get(column.name, "") for column in columns[:key_column_count])
     if len(table.rows) > 1 and is_total_label(key) and not all(other_cells):  # A complete row may be data.
-        logger.warning("%s, line %d: ignoring the totals row", path, table.rows.pop().line_number)
+        logger.warning("%s: ignoring the totals row", locate_row(path, table.rows.pop().line_number))
     return table
 
 
@@ -350,7 +380,7 @@ def _check_titles(table: Table, columns: Sequence[Column]) -> None:
         has_number = any(column.is_numeric and _AMOUNT.fullmatch(row.cells[column.name]) for column in columns)
         if all(row.cells[column.name] for column in columns) and (has_number or get_key_categories(row) in key_formats):
             raise InputError(
-                f"{table.path}, line {row.line_number}: {key_name} {row.cells[key_name]!r} is above the header; "
+                f"{locate_row(table.path, row.line_number)}: {key_name} {row.cells[key_name]!r} is above the header; "
                 "move the header to the top, or delete the line if it is a title"
             )
-        logger.warning("%s, line %d: ignoring a title above the header", table.path, row.line_number)
+        logger.warning("%s: ignoring a title above the header", locate_row(table.path, row.line_number))

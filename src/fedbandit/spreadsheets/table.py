@@ -1,10 +1,10 @@
-"""Splits a CSV file into named cells, and collects errors with their line numbers."""
+"""Splits a CSV file into named cells, and collects the errors of a table with their line numbers."""
 
 import csv
 import io
 import re
 import unicodedata
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -16,8 +16,9 @@ T = TypeVar("T")
 MAX_FILE_BYTES = 128 * 1024 * 1024
 MAX_LINES_BEFORE_HEADER = 30
 MAX_REPORTED_ERROR_COUNT = 10
+ERROR_CELL_REASON = "is a spreadsheet error; correct the cell and save the file again"
 _DELIMITERS = ",;\t|"
-_WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
+WORKBOOK_SIGNATURES = ZIP_SIGNATURE, _ = b"PK\x03\x04", b"\xd0\xcf\x11\xe0"
 _SEPARATOR_CELL = re.compile(r":?[-=]{2,}:?")
 _SPLIT_NUMBER = re.compile(r"[^\d,]?[\d. ']*\d,\d{1,3}(\.\d+)? ?[^\w,]?")
 _ERROR_CELL = re.compile(
@@ -44,6 +45,21 @@ InputFile = Path | UploadedFile
 
 
 @dataclass(frozen=True)
+class Sheet:
+    file: InputFile
+    name: str
+
+    def __str__(self) -> str:
+        return f"{self.file}, sheet {self.name!r}"
+
+
+class InvalidText(str):
+    """A workbook's cell that `Row.parse_cell` refuses with `reason`."""
+
+    reason: str
+
+
+@dataclass(frozen=True)
 class Column:
     name: str
     aliases: tuple[str, ...] = ()
@@ -51,6 +67,7 @@ class Column:
     is_numeric: bool = False
     is_verbatim: bool = False
     """Whether its cells keep their characters and their inner white space."""
+    is_date: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,8 +79,10 @@ class Row:
         """Return `parse` of the cell's text, which is empty for an absent column. A ValueError names the cell."""
         text = self.cells.get(column_name, "")
         try:
+            if isinstance(text, InvalidText):
+                raise ValueError(text.reason)
             if _ERROR_CELL.fullmatch(text):
-                raise ValueError("is a spreadsheet error; correct the cell and save the file again")
+                raise ValueError(ERROR_CELL_REASON)
             return parse(text)
         except ValueError as error:
             raise ValueError(f"{column_name} {_shorten_text(text)!r} {error}") from error
@@ -71,14 +90,20 @@ class Row:
 
 @dataclass
 class Table:
-    path: InputFile
+    path: InputFile | Sheet
     rows: list[Row] = field(default_factory=list)
     ignored_columns: list[str] = field(default_factory=list)
+    ignored_sheets: list[str] = field(default_factory=list)
     titles: dict[str, str] = field(default_factory=dict)
     """The normalized title in the file, by column name."""
     lines_above_header: list[str] = field(default_factory=list)
     rows_above_header: list[Row] = field(default_factory=list)
     """Those lines that are not blank, split like `rows`."""
+
+    def add_row(self, row: Row, max_row_count: int) -> None:
+        if len(self.rows) == max_row_count:
+            raise InputError(f"{locate_row(self.path, row.line_number)}: more than the limit of {max_row_count:,} rows")
+        self.rows.append(row)
 
     def parse_rows(self, parse_row: Callable[[Row], T], max_error_count: int = MAX_REPORTED_ERROR_COUNT) -> list[T]:
         """Return every parsed row, or raise one InputError that lists the first invalid rows."""
@@ -87,13 +112,32 @@ class Table:
             try:
                 results.append(parse_row(row))
             except ValueError as error:
-                errors.append(f"{self.path}, line {row.line_number}: {error}")
+                errors.append(f"{locate_row(self.path, row.line_number)}: {error}")
                 if len(errors) == max_error_count:
                     errors.append(f"stopped after {max_error_count} errors")
                     break
         if errors:
             raise InputError("\n".join(errors))
         return results
+
+
+def locate_row(path: InputFile | Sheet, line_number: int) -> str:
+    return f"{path}, {'row' if isinstance(path, Sheet) else 'line'} {line_number}"
+
+
+def create_table(
+    path: InputFile | Sheet, line_number: int, header: Sequence[str], columns: Sequence[Column]
+) -> tuple[Table, dict[str, int]]:
+    """Return a table without rows, and the index of each column in `header`, by name."""
+    indexes = map_columns(header, columns)
+    for name, column_indexes in indexes.items():
+        if len(column_indexes) > 1:
+            titles = " and ".join(repr(header[index]) for index in column_indexes)
+            raise InputError(f"{locate_row(path, line_number)}: columns {titles} both mean {name}; keep one")
+    used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
+    table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
+    table.titles = {name: _normalize_title(header[index]) for name, index in used.items()}
+    return table, used
 
 
 def read_table(
@@ -105,12 +149,7 @@ def read_table(
     verbatim_indexes: set[int] = set()
     records = _read_records(path, lines, header_index, delimiter, verbatim_indexes)
     header_line_number, header = next(records)
-    indexes = _map_columns(header, columns)
-    for name, column_indexes in indexes.items():
-        if len(column_indexes) > 1:
-            titles = " and ".join(repr(header[index]) for index in column_indexes)
-            raise InputError(f"{path}, line {header_line_number}: columns {titles} both mean {name}; keep one")
-    used = {name: column_indexes[0] for name, column_indexes in indexes.items()}
+    table, used = create_table(path, header_line_number, header, columns)
     verbatim_indexes.update(used[column.name] for column in columns if column.is_verbatim and column.name in used)
     titled_count = max(index for index, title in enumerate(header) if title) + 1
     last_index = max(index for index, title in enumerate(header) if title.strip(_DELIMITERS))
@@ -124,18 +163,16 @@ def read_table(
             f"{path}, line {header_line_number}: the delimiter is {delimiter!r}, but the header starts with "
             f"{header[0][0]!r}; delete that from the start of every line"
         )
-    table = Table(path, ignored_columns=[title for i, title in enumerate(header) if title and i not in used.values()])
     table.lines_above_header = lines[:header_index]
     for line_number, line in enumerate(table.lines_above_header, 1):
         cells = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True))
         if any(cells):
             cells += [""] * len(header)
             table.rows_above_header.append(Row(line_number, {name: cells[i].strip() for name, i in used.items()}))
-    table.titles = {name: _normalize_title(header[index]) for name, index in used.items()}
     numeric_indexes = [used[column.name] for column in columns if column.is_numeric and column.name in used]
     line_numbers_by_cell_count: dict[int, int] = {}
     shifted_row: tuple[int, int] | None = None
-    for line_number, cells in _filter_data_records(path, records, header, columns):
+    for line_number, cells in filter_data_records(path, records, header, columns):
         if any(cells[titled_count:]):
             raise InputError(
                 f"{path}, line {line_number}: {len(cells)} cells under a header of {titled_count} columns; "
@@ -147,13 +184,11 @@ def read_table(
                     f"{path}, line {line_number}: {number!r} may be one number or two cells; put a number that "
                     f"contains a comma in double quotes, and give the row {len(header)} cells like the header"
                 )
-        if len(table.rows) == max_row_count:
-            raise InputError(f"{path}, line {line_number}: more than the limit of {max_row_count:,} rows")
         line_numbers_by_cell_count.setdefault(max(len(cells), len(header)), line_number)
         if len(cells) > len(header) and _has_mixed_spacing(lines[line_number - 1], delimiter):
             shifted_row = shifted_row or (len(cells), line_number)
         cells += [""] * (titled_count - len(cells))
-        table.rows.append(Row(line_number, {name: cells[index] for name, index in used.items()}))
+        table.add_row(Row(line_number, {name: cells[index] for name, index in used.items()}), max_row_count)
     # An unquoted delimiter shifts the last cell out of its row. If it can be empty, only length or spacing shows it.
     is_last_required = any(column.is_required and used[column.name] == titled_count - 1 for column in columns)
     if (shifted_row or len(line_numbers_by_cell_count) > 1) and not is_last_required:
@@ -167,22 +202,22 @@ def read_table(
     return table
 
 
-def _filter_data_records(
-    path: InputFile, records: Iterator[tuple[int, list[str]]], header: Sequence[str], columns: Sequence[Column]
+def filter_data_records(
+    path: InputFile | Sheet, records: Iterable[tuple[int, list[str]]], header: Sequence[str], columns: Sequence[Column]
 ) -> Iterator[tuple[int, list[str]]]:
     """Skip blank records, separator lines and the repeated headers of concatenated files."""
-    indexes, titles = _map_columns(header, columns), list(map(_normalize_title, header))
+    indexes, titles = map_columns(header, columns), list(map(_normalize_title, header))
     known_titles = {_normalize_title(name) for column in columns for name in (column.name, *column.aliases)}
     for line_number, cells in records:
         if all(not cell or _SEPARATOR_CELL.fullmatch(cell) for cell in cells):
             continue
         used_cells = (cells[index] for index, *_ in indexes.values() if index < len(cells))
         has_title = not known_titles.isdisjoint(map(_normalize_title, used_cells))
-        if not (has_title and _map_columns(cells, columns).keys() >= indexes.keys()):
+        if not (has_title and map_columns(cells, columns).keys() >= indexes.keys()):
             yield line_number, cells
         elif list(map(_normalize_title, cells)) != titles:
             raise InputError(
-                f"{path}, line {line_number}: a second header that differs from the first; "
+                f"{locate_row(path, line_number)}: a second header that differs from the first; "
                 "import its rows from another file, or delete the line if their columns are the same"
             )
 
@@ -193,12 +228,18 @@ def _has_mixed_spacing(line: str, delimiter: str) -> bool:
     return len({cell.startswith(" ") for cell in cells if cell.strip()}) > 1
 
 
-def _read_text(path: InputFile, encoding: str) -> str:
+def load_file(path: InputFile) -> UploadedFile:
+    """Read `path` once, because it may be a pipe."""
     with path.open("rb") as file:
         data = file.read(MAX_FILE_BYTES + 1)
     if len(data) > MAX_FILE_BYTES:
         raise InputError(f"{path}: larger than the limit of {MAX_FILE_BYTES // 2**20} MiB")
-    if data.startswith(_WORKBOOK_SIGNATURES):
+    return UploadedFile(str(path), data)
+
+
+def _read_text(path: InputFile, encoding: str) -> str:
+    data = load_file(path).content
+    if data.startswith(WORKBOOK_SIGNATURES):
         raise InputError(f'{path}: a workbook (.xlsx, .ods or .xls), not a CSV file; save its sheet as "CSV UTF-8"')
     try:
         return data.decode(encoding).removeprefix("\ufeff")
@@ -222,7 +263,7 @@ def _find_header(path: InputFile, lines: Sequence[str], columns: Sequence[Column
         text = "".join(first_lines[line_index:])[: csv.field_size_limit()]  # A quoted title can span lines.
         for delimiter in _DELIMITERS:
             titles = next(csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True), [])
-            found = _map_columns(titles, columns)
+            found = map_columns(titles, columns)
             missing = [name for name in required if name not in found]
             if not missing:
                 return line_index, delimiter
@@ -232,7 +273,7 @@ def _find_header(path: InputFile, lines: Sequence[str], columns: Sequence[Column
     raise InputError(f"{path}: expected a header line with the columns {', '.join(required)}, but {detail}")
 
 
-def _map_columns(titles: Sequence[str], columns: Sequence[Column]) -> dict[str, list[int]]:
+def map_columns(titles: Sequence[str], columns: Sequence[Column]) -> dict[str, list[int]]:
     """Return the indexes of each column's titles, ignoring case and punctuation. An exact name overrides an alias."""
     keys = [_normalize_title(title) for title in titles]
     indexes = {}
@@ -262,20 +303,16 @@ def _read_records(
     line_number = start + 1
     try:
         for cells in reader:
-            yield (
-                line_number,
-                [
-                    cell
-                    if index in verbatim_indexes and cell.strip()
-                    else " ".join(unicodedata.normalize("NFC", cell).split())
-                    for index, cell in enumerate(cells)
-                ],
-            )
+            yield line_number, [normalize_cell(cell, index in verbatim_indexes) for index, cell in enumerate(cells)]
             line_number = start + reader.line_num + 1
     except csv.Error as error:
         raise InputError(
             f"{path}, line {line_number}: {error}; close every quoted cell, and double each quote inside one"
         ) from error
+
+
+def normalize_cell(text: str, is_verbatim: bool) -> str:
+    return text if is_verbatim and text.strip() else " ".join(unicodedata.normalize("NFC", text).split())
 
 
 def _shorten_text(text: str) -> str:

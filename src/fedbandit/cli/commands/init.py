@@ -11,7 +11,7 @@ from fedbandit.admin.deployment import (
     create_deployment,
 )
 from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME, convert_to_budget
-from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options
+from fedbandit.cli.csv_options import INPUT_FILE, add_flyer_options
 from fedbandit.cli.replica_options import add_replica_options, check_public_names, choose_replica_count, parse_host
 from fedbandit.coordinator.admin.formatting import format_budget
 from fedbandit.protocol.aggregation import AggregatorLink
@@ -42,7 +42,7 @@ _RENEWAL_ADVICE = (
     help="A further name or IP address in the certificates, such as a load balancer's. Repeat it for each.",
 )
 @click.option("--stores", "stores_path", type=INPUT_FILE, help="CSV file of the stores to enrol.")
-@click.option("--offers", "offers_path", type=INPUT_FILE, help="CSV file of the offers.")
+@click.option("--offers", "offers_path", type=INPUT_FILE, help="CSV or XLSX file of the offers.")
 @click.option("--epsilon", default=DEFAULT_PRIVACY.epsilon, help="The privacy budget of each customer at each store.")
 @click.option(
     "--renew-every-days",
@@ -58,7 +58,7 @@ _RENEWAL_ADVICE = (
     help="The least time between two increments of one store.",
 )
 @click.option("--aggregator", "link_path", type=INPUT_FILE, help="An aggregator's link.toml, for distributed privacy.")
-@add_csv_options
+@add_flyer_options
 def command(
     directory: Path,
     replica_count: int | None,

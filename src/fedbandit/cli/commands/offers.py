@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
-from fedbandit.cli.csv_options import INPUT_FILE, add_csv_options, add_date_options
+from fedbandit.cli.csv_options import INPUT_FILE, add_date_options, add_flyer_options
 from fedbandit.cli.offer_results import list_campaigns, rank_offers
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.cli.profile_warnings import warn_about_time_zones
@@ -45,11 +45,11 @@ def command() -> None:
 
 
 @command.command("check")
-@click.argument("csv_path", metavar="FILE.csv", type=INPUT_FILE)
+@click.argument("csv_path", metavar="FILE", type=INPUT_FILE)
 @json_option
-@add_csv_options
+@add_flyer_options
 def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions) -> None:
-    """Show how a CSV file is read. Needs no cluster.
+    """Show how a CSV or XLSX file is read. Needs no cluster.
 
     Columns: offer_id, name, value, and optionally start, end, outcome_window_s, min_delay_s, max_view_age_s,
     segments, tags, store_ids, prior_rate and payload. An end date without a time includes that whole day. A date such
@@ -75,15 +75,15 @@ command.add_command(list_campaigns)
 
 
 @command.command("import")
-@click.argument("csv_path", metavar="FILE.csv", type=INPUT_FILE)
+@click.argument("csv_path", metavar="FILE", type=INPUT_FILE)
 @session_option
 @dry_run_option
 @click.option("--retire-missing", is_flag=True, help="Also retire the offers that the file does not list.")
-@add_csv_options
+@add_flyer_options
 def import_offers(
     csv_path: Path, session: AdminSession, is_dry_run: bool, retire_missing: bool, csv_options: CsvOptions
 ) -> None:
-    """Add and update the offers of a CSV file, all or none.
+    """Add and update the offers of a CSV or XLSX file, all or none.
 
     A column that the file lacks changes nothing. An empty cell removes the date or limit.
     """

@@ -1,40 +1,40 @@
-"""Uploads a flyer as CSV, shows its errors or its differences from the catalogue, and then applies it.
+"""Uploads a flyer as CSV or XLSX, shows its errors or its differences from the catalogue, and then applies it.
 
 The preview carries the planned change, so any replica can apply it, and none stores an upload.
 """
 
 import asyncio
-import contextlib
-import logging
-import threading
-from collections.abc import Iterator
+import re
 from typing import Any
 
 import msgspec
 
+from fedbandit.coordinator.console.flyer_process import FlyerJob, ParsedFlyer, parse_flyer
 from fedbandit.coordinator.console.forms import Form, parse_form
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.submissions import build_basis_fields, submit_form
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
-from fedbandit.coordinator.operator_changes.offer_import import OfferImport, plan_import
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError, ProtocolError
-from fedbandit.protocol.limits import MAX_OFFER_COUNT
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import HttpRequest, Response
-from fedbandit.spreadsheets import readers
 from fedbandit.spreadsheets.table import UploadedFile
-from fedbandit.spreadsheets.time_cells import DATE_ORDERS, load_time_zone
 
 MAX_FLYER_BYTES = 8 * 1024 * 1024
 MAX_FILE_NAME_LENGTH = 100
 
-_CHOICES = {"encoding": ("utf-8", "cp1252", "utf-16"), "decimal_mark": ("", ".", ","), "date_order": ("", *DATE_ORDERS)}
+_CHOICES = {
+    "decimal_mark": {"": "as the file shows", ".": ". as in 1,234.50", ",": ", as in 1.234,50"},
+    "date_order": {"": "as the file shows", "dmy": "dmy: 31/01/27", "mdy": "mdy: 01/31/27", "ymd": "ymd: 27/01/31"},
+    "encoding": {"utf-8": "utf-8: CSV UTF-8", "cp1252": "cp1252: Excel's plain CSV", "utf-16": "utf-16: Unicode Text"},
+}
+"""The label of each value. The first is the default."""
+_OPTION = re.compile(r"(pass )?--(encoding|decimal-mark|date-order|sheet)\b")
 _CONFLICT = Refusal(
     RefusalCode.CONFLICT, "nothing was changed, because offers have changed since the preview; upload the flyer again"
 )
@@ -52,15 +52,19 @@ async def preview_flyer(coordinator: Coordinator, request: HttpRequest, form: Fo
 async def _build_preview(context: ReportContext, request: HttpRequest) -> Response:
     form = await asyncio.to_thread(parse_form, request)
     catalogue, position = context.state.catalogue, context.state.change_position
-    warnings: list[str] = []
+    flyer = ParsedFlyer()
     try:
-        plan = await asyncio.to_thread(_read_flyer, form, catalogue, warnings)
-        check_new_change(context.state, plan.change)
-        summary = plan_change(context.state, plan.change).summary
+        flyer = await parse_flyer(_build_job(form, catalogue))
+        if flyer.change is None:
+            raise InputError("\n".join(map(_name_fields, flyer.errors)))
+        check_new_change(context.state, flyer.change)
+        summary = plan_change(context.state, flyer.change).summary
     except InputError as error:
-        return _render_flyer(context, request, form.fields, 400, errors=str(error).splitlines(), warnings=warnings)
-    fields = build_basis_fields(position) | {"change": msgspec.json.encode(plan.change).decode()}
-    values = {"differences": plan.differences, "summary": summary, "basis": fields, "warnings": warnings}
+        return _render_flyer(
+            context, request, form.fields, 400, errors=str(error).splitlines(), warnings=flyer.warnings
+        )
+    fields = build_basis_fields(position) | {"change": msgspec.json.encode(flyer.change).decode()}
+    values = {"differences": flyer.differences, "summary": summary, "basis": fields, "warnings": flyer.warnings}
     return _render_flyer(context, request, form.fields, 200, **values)
 
 
@@ -77,45 +81,33 @@ async def apply_flyer(coordinator: Coordinator, request: HttpRequest, form: Form
         raise RefusedError(_CONFLICT) if error.refusal.code is RefusalCode.CONFLICT else error from None
 
 
-def _read_flyer(form: Form, catalogue: Catalogue, warnings: list[str]) -> OfferImport:
+def _build_job(form: Form, catalogue: Catalogue) -> FlyerJob:
     name, content = form.files.get("file", ("", b""))
     if not name:
         raise InputError("choose a file")
     if len(content) > MAX_FLYER_BYTES:
         raise InputError(f"the file has {len(content):,} bytes, and the limit is {MAX_FLYER_BYTES:,}")
-    choices = {key: form.fields.get(key, values[0]) for key, values in _CHOICES.items()}
+    choices = {key: form.fields.get(key, next(iter(labels))) for key, labels in _CHOICES.items()}
     for key, value in choices.items():
         if value not in _CHOICES[key]:
-            raise InputError(f"{key} {value[:20]!r} is not one of {_CHOICES[key]}")
-    options = readers.CsvOptions(
+            raise InputError(f"{key} {value[:20]!r} is not one of {list(_CHOICES[key])}")
+    return FlyerJob(
+        UploadedFile("".join(filter(str.isprintable, name[:MAX_FILE_NAME_LENGTH])), content),
+        catalogue,
+        "retires_others" in form.fields,
         choices["encoding"],
         choices["decimal_mark"] or None,
         choices["date_order"] or None,
-        load_time_zone(form.fields.get("time_zone", "").strip() or "UTC"),
-        max_error_count=MAX_OFFER_COUNT + 1,
+        form.fields.get("time_zone", "").strip() or "UTC",
+        form.fields.get("sheet") or None,
     )
-    file = UploadedFile("".join(filter(str.isprintable, name[:MAX_FILE_NAME_LENGTH])), content)
-    with _capture_warnings(warnings):
-        offers, copied_fields = readers.read_offer_updates(file, options, catalogue.offers)
-    plan = plan_import(offers, catalogue, retires_others="retires_others" in form.fields)
-    return OfferImport(msgspec.structs.replace(plan.change, copied_fields=copied_fields), plan.differences)
 
 
-@contextlib.contextmanager
-def _capture_warnings(warnings: list[str]) -> Iterator[None]:
-    """Divert what the reader logs in this thread, which the command line prints, to `warnings`."""
-    thread_id = threading.get_ident()
-
-    def divert_record(record: logging.LogRecord) -> bool:
-        if record.thread == thread_id:
-            warnings.append(record.getMessage())
-        return record.thread != thread_id
-
-    readers.logger.addFilter(divert_record)
-    try:
-        yield
-    finally:
-        readers.logger.removeFilter(divert_record)
+def _name_fields(error: str) -> str:
+    """Replace each option of the command line by its field of the form."""
+    return _OPTION.sub(
+        lambda match: f"{'choose ' if match[1] else ''}\u201c{match[2].replace('-', ' ').capitalize()}\u201d", error
+    )
 
 
 def _render_flyer(

@@ -1,0 +1,1 @@
+"""Tables from XLSX files. The client's distribution omits this package and openpyxl."""
