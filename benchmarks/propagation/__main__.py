@@ -1,5 +1,6 @@
 """`python -m benchmarks.propagation`."""
 
+import contextlib
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,14 +9,14 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.propagation.changes import submit_changes, summarize_arrivals
+from benchmarks.propagation.changes import list_main_periods_s, submit_changes, summarize_arrivals
 from benchmarks.propagation.probe import PROBE_INTERVAL_S, find_longest_gap_s, run_uploads
 from benchmarks.propagation.stores import INTERVAL_JITTER, WatchLoad
 from benchmarks.propagation.traffic import STEADY_INTERVAL_S, compute_daily_bytes, measure_exchanges
 from benchmarks.storm.chain import create_chain
 from benchmarks.storm.gateways import start_gateways
 from benchmarks.storm.generator import Load, run_load
-from benchmarks.storm.monitor import ServerMonitor
+from benchmarks.storm.monitor import Monitor
 from benchmarks.storm.scenario import divide_cpus
 from benchmarks.storm.summary import check_totals
 from benchmarks.storm.targets import read_coordinator_totals
@@ -78,15 +79,15 @@ def main(
             LocalCluster(chain.replica_config_paths, cpu_sets=cpu_sets) as cluster,
             start_gateways(chain, gateway_count, cpu_sets) as (front, _),
             ThreadPoolExecutor(2) as executor,
+            contextlib.ExitStack() as monitoring,
         ):
             config = front.admin_config
             run_load(
                 Load(config.replica_urls, config.ca_certificate, chain.exchanges[:UPLOAD_COUNT], 1.0), generator_cpus
             )
             time.sleep(MIN_PHASE_S)
-            monitor = ServerMonitor({cpu for cpus in cpu_sets for cpu in cpus})
-            monitor.start_measurement()
-            idle_memory_bytes = monitor.peak_memory_bytes
+            monitor = monitoring.enter_context(Monitor.for_server({cpu for cpus in cpu_sets for cpu in cpus}))
+            idle_memory_bytes = monitor.memory_bytes
 
             probe_figures = {}
 
@@ -94,13 +95,11 @@ def main(
                 times_s = time.time() + window_s + phase_s * (1 + np.arange(CHANGE_COUNT + 1))
                 time.sleep(times_s[0] - time.time())
                 arguments = (config.replica_urls, config.ca_certificate, chain.exchanges[UPLOAD_COUNT:], times_s[-1])
-                monitor.sample_processes()
-                start_cpu_s = monitor.get_cpu_s_by_role()
                 uploads = executor.submit(run_uploads, *arguments)
                 changes = submit_changes(chain, times_s[:-1].tolist())
                 probe_figures["longest_gap_s"] = find_longest_gap_s(uploads.result(), times_s[0], times_s[-1])
-                monitor.sample_processes()
-                cpu_s = monitor.get_cpu_s_by_role() - start_cpu_s
+                monitoring.close()
+                cpu_s = monitor.recording.measure_roles_s(times_s[0], times_s[-1])
                 probe_figures["recall_cpu_us"] = {
                     role: round(1e6 * each / CHANGE_COUNT / store_count, 1) for role, each in cpu_s.items()
                 }
@@ -115,7 +114,10 @@ def main(
             duration_s, futures = window_s + phase_s * (CHANGE_COUNT + 2.5), []
             load = WatchLoad(front, list(chain.tokens)[:store_count], window_s, duration_s, interval_s, mode == "held")
             result = run_load(load, generator_cpus, lambda: futures.append(executor.submit(run_operator)))
-            figures = summarize_arrivals(result, *futures[0].result()) | probe_figures
+            changes, fault_s = futures[0].result()
+            figures = summarize_arrivals(result, changes, fault_s) | probe_figures
+            slowest_period_s = max(list_main_periods_s(result, changes), key=lambda each: each[1] - each[0])
+            figures["server_in_slowest_recall"] = monitor.recording.summarize_period(*slowest_period_s)
             sizes = measure_exchanges(chain.first_store_config)
     publication_interval_s, measured_sizes = DAY_S / MAX_PUBLICATIONS_PER_DAY, sizes
     sizes = sizes._replace(model=max(sizes.model, MATURE_MODEL_BYTES))

@@ -32,17 +32,22 @@ def summarize_arrivals(result: WatchResult, changes: Sequence[Change], fault_s: 
     """A store that a change did not reach counts as infinitely late. The quantiles are those of the worst change."""
     catalogue_delays_s, model_delays_s = [], []
     for submitted_s, acknowledged_s in changes:
-        arrivals_s = np.array([_find_next_s(store.catalogue_arrivals_s, submitted_s) for store in result.stores])
-        catalogue_delays_s.append(arrivals_s - acknowledged_s)
+        catalogue_delays_s.append(_list_arrivals_s(result, submitted_s) - acknowledged_s)
         arrivals_s = np.array([_find_next_s(store.model_arrivals_s, submitted_s) for store in result.stores])
         if arrivals_s.min() < math.inf:
             model_delays_s.append(arrivals_s - arrivals_s.min())
     figures = {
         "store_count": len(result.stores),
         "p50_s": _compute_quantile(catalogue_delays_s, 0.5),
+        "p90_s": _compute_quantile(catalogue_delays_s, 0.9),
         "p99_s": _compute_quantile(catalogue_delays_s, 0.99),
         "max_s": _compute_quantile(catalogue_delays_s, 1),
         "p99_by_change_s": [_compute_quantile([delays_s], 0.99) for delays_s in catalogue_delays_s],
+        "first_half_90_all_by_change_s": [
+            [round(_compute_quantile([delays_s], each), 3) for each in (0, 0.5, 0.9, 1)]
+            for delays_s in catalogue_delays_s
+        ],
+        "commit_by_change_s": [round(acknowledged_s - submitted_s, 3) for submitted_s, acknowledged_s in changes],
         # From the first store that received a new model after the change.
         "model_p50_s": _compute_quantile(model_delays_s, 0.5),
         "model_p99_s": _compute_quantile(model_delays_s, 0.99),
@@ -54,6 +59,15 @@ def summarize_arrivals(result: WatchResult, changes: Sequence[Change], fault_s: 
         figures["reconnected_count"] = len(ends_s)
         figures["reconnect_p99_s"] = _compute_quantile([np.array(ends_s) - fault_s] if ends_s else [], 0.99)
     return figures
+
+
+def list_main_periods_s(result: WatchResult, changes: Sequence[Change]) -> list[tuple[float, float]]:
+    """For each change, from its submission until it has reached 90% of the stores."""
+    return [(start_s, _compute_quantile([_list_arrivals_s(result, start_s)], 0.9)) for start_s, _ in changes]
+
+
+def _list_arrivals_s(result: WatchResult, submitted_s: float) -> np.ndarray:
+    return np.array([_find_next_s(store.catalogue_arrivals_s, submitted_s) for store in result.stores])
 
 
 def _find_next_s(times_s: list[float], start_s: float) -> float:

@@ -15,15 +15,13 @@ from msgspec.structs import replace
 
 from benchmarks.storm.chain import Chain
 from benchmarks.storm.connection import encode_request
-from benchmarks.storm.generator import Summable
+from benchmarks.storm.exchanges import build_known_sections
+from benchmarks.storm.generator import Summable, create_failover
 from benchmarks.storm.link import Link
 from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.sync.download_schedule import DownloadSchedule
-from fedbandit.client.sync.exchanger import HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
-from fedbandit.client.sync.failover import Failover
+from fedbandit.client.sync.exchanger import HEARTBEAT_GRACE_REAL_S, HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
 from fedbandit.privacy.padding import find_next_slot_s
-from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
@@ -59,10 +57,7 @@ class WatchLoad:
     """What the learner would suggest."""
     can_hold: bool
     is_model_early: bool = True
-
-    @functools.cached_property
-    def _initial_known(self) -> KnownSections:
-        return build_known_sections(self.chain.catalogue)
+    first_url_share: float | None = None
 
     async def run_share(self, index: int, share_count: int, start_s: float) -> WatchResult:
         result, random_source = WatchResult(), random.Random(f"{self.store_ids[0]} {index}")
@@ -79,9 +74,14 @@ class WatchLoad:
     ) -> None:
         config, token = self.chain.admin_config, self.chain.tokens[store_id]
         link = Link(config.replica_urls, config.ca_certificate, random_source, counts)
-        failover = Failover(config.replica_urls, random_source, clock_scale=1.0)
+        failover = create_failover(config.replica_urls, random_source, self.first_url_share)
         schedule = DownloadSchedule(Clock(), 0.0, can_hold=self.can_hold)
-        known, version, failure_s, next_s = self._initial_known, ViewVersion(0, 0), None, first_s
+        known, version, failure_s, next_s = (
+            build_known_sections(self.chain.catalogue_tag),
+            ViewVersion(0, 0),
+            None,
+            first_s,
+        )
         while True:
             if (delay_s := max(next_s, schedule.next_request_s) - time.time()) > KEEP_ALIVE_REAL_S:
                 link.close()
@@ -90,10 +90,11 @@ class WatchLoad:
             hold = schedule.build_hold(sent_s) if failure_s is None else None
             body = encode_message(ViewRequest(store_id, known, hold=hold))
             timeout_s = failover.timeout_s + (hold.timeout_s + HOLD_GRACE_REAL_S if hold else 0)
+            has_heartbeats = hold is not None and hold.heartbeat_s > 0
+            silence_s = hold.heartbeat_s + HEARTBEAT_GRACE_REAL_S + failover.timeout_s if has_heartbeats else None
+            request = encode_request(VIEW_PATH, token, body)
             try:
-                status, reply_body = await link.post(
-                    failover.replica_url, encode_request(VIEW_PATH, token, body), timeout_s, is_held=bool(hold)
-                )
+                status, reply_body = await link.post(failover.replica_url, request, timeout_s, bool(hold), silence_s)
             except OSError as error:
                 status = type(error).__name__
             counts[str(status)] += 1
@@ -128,10 +129,6 @@ class WatchLoad:
 
 def draw_interval_s(interval_s: float, random_source: random.Random) -> float:
     return interval_s * random_source.uniform(1 - INTERVAL_JITTER, 1 + INTERVAL_JITTER)
-
-
-def build_known_sections(catalogue: Catalogue) -> KnownSections:
-    return KnownSections(compute_tag(encode_message(catalogue)), catalogue_format=CATALOGUE_FORMAT, served_epoch=1)
 
 
 def _record_sections(view: View, known: KnownSections, record: StoreRecord, now_s: float) -> KnownSections:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from benchmarks.storm.remote import first_url_option
 from benchmarks.storm.scenario import Fault, Scenario, run_scenario
 from benchmarks.storm.targets import TARGETS
 from fedbandit.cli.output import json_option, write_json
@@ -24,8 +25,13 @@ POSITIVE = click.IntRange(min=1)
 @click.option(
     "--workers", "worker_count", type=POSITIVE, help="Per replica. Default: --cores minus 1; postgres: --cores."
 )
-@click.option("--gateways", "gateway_count", type=click.IntRange(min=0), default=0, help="On the replicas' cores.")
-@click.option("--holds", "hold_count", type=click.IntRange(min=0), default=0, help="Other stores, which only hold.")
+@click.option(
+    "--gateways", "gateway_count", type=click.IntRange(min=0), default=0, help="On the replicas' cores. Not for peers."
+)
+@click.option(
+    "--holds", "hold_count", type=click.IntRange(min=0), default=0, help="Other stores, which only hold. Not for peers."
+)
+@first_url_option
 @click.option("--privacy", type=click.Choice(["local", "distributed"]), default="local")
 @click.option("--hedging/--no-hedging", "is_hedging", default=True)
 @click.option("--fault", type=click.Choice(typing.get_args(Fault)))
@@ -38,10 +44,8 @@ def main(target_names: list[str], repeat_count: int, kills_leader: bool, json_pa
     scenario = Scenario(**options | ({"fault": "kill-leader"} if kills_leader else {}))
     if scenario.fault not in (None, "abuse") and set(target_names) != {"fedbandit"}:
         raise click.UsageError(f"the fault {scenario.fault} needs --target fedbandit: the peers have no failover")
-    if (scenario.privacy == "distributed" or scenario.gateway_count or scenario.hold_count) and set(target_names) != {
-        "fedbandit"
-    }:
-        raise click.UsageError("--privacy distributed, --gateways and --holds need --target fedbandit")
+    if scenario.privacy == "distributed" and set(target_names) != {"fedbandit"}:
+        raise click.UsageError("--privacy distributed needs --target fedbandit")
     if scenario.fault == "kill-gateway" and scenario.gateway_count < 2:
         raise click.UsageError("the fault kill-gateway needs at least 2 gateways")
     if scenario.fault in ("kill-leader", "freeze-leader") and scenario.replica_count == 1:
@@ -54,9 +58,13 @@ def main(target_names: list[str], repeat_count: int, kills_leader: bool, json_pa
             f"{name:14} p50 {figures['p50_s']:.3f} s  p99 {figures['p99_s']:.3f} s  max {figures['max_s']:.3f} s  "
             f"{figures['exchanges_per_core_s']:.0f} exchanges/core-s  goodput {figures['goodput_per_s']:.0f}/s  "
             f"generator lag {figures['generator_p99_start_lag_s']:.3f} s  retries {figures['error_counts']}  "
-            f"CPU µs {figures['exchange_cpu_us']}  "
+            f"CPU µs {figures['exchange_cpu_us']}  leader's core µs {figures['leader_core_us']:.0f}  "
             f"generator CPU µs {1e6 * figures['generator_cpu_s'] / scenario.store_count:.0f}"
-            + (f"  holds that reconnected {figures['reconnected_hold_count']}" if scenario.hold_count else "")
+            + (
+                f"  holds that reconnected {figures['reconnected_hold_count']}"
+                if "reconnected_hold_count" in figures
+                else ""
+            )
         )
     first_runs = runs[target_names[0]]
     numeric_keys = [key for key, value in first_runs[0].items() if type(value) in (int, float)]

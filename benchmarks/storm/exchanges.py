@@ -13,6 +13,7 @@ from fedbandit.learning.store.sharing import SharingPolicy, split_cost
 from fedbandit.learning.view.demand import Demand, compute_store_key
 from fedbandit.privacy.budget import STORE_NOISE_SHARE
 from fedbandit.protocol import messages
+from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
 from fedbandit.protocol.store_config import StoreConfig
@@ -33,6 +34,10 @@ class Exchange:
     digest: bytes
     reserve_request: bytes
     upload_request: bytes
+
+
+def build_known_sections(catalogue_tag: bytes) -> KnownSections:
+    return KnownSections(catalogue_tag, catalogue_format=CATALOGUE_FORMAT, served_epoch=1)
 
 
 def plan_increment(config: StoreConfig, start_s: float, random_source: random.Random) -> SharingPolicy:
@@ -84,7 +89,7 @@ def build_exchange(
     sealed_bytes = encode_message(increment)
     digest = compute_digest(sealed_bytes)
     reserve = messages.ReserveRequest(config.store_id, increment.sequence, digest, increment.cost)
-    upload = messages.UploadRequest(config.store_id, sealed_bytes, KnownSections(catalogue_tag))
+    upload = messages.UploadRequest(config.store_id, sealed_bytes, build_known_sections(catalogue_tag))
     return Exchange(
         increment,
         digest,
@@ -94,9 +99,13 @@ def build_exchange(
 
 
 def sum_increments(increments: Iterable[Increment]) -> OfferTotals:
+    return add_totals(dict(zip(each.offer_ids, each.unpack_values(), strict=True)) for each in increments)
+
+
+def add_totals(parts: Iterable[OfferTotals]) -> OfferTotals:
     counts, sums = Counter(), Counter()
-    for increment in increments:
-        for offer_id, (noised_count, noised_sum) in zip(increment.offer_ids, increment.unpack_values(), strict=True):
+    for part in parts:
+        for offer_id, (noised_count, noised_sum) in part.items():
             counts[offer_id] += noised_count
             sums[offer_id] += noised_sum
     return {offer_id: (counts[offer_id], sums[offer_id]) for offer_id in counts}

@@ -13,6 +13,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import uvloop
 
@@ -39,6 +40,7 @@ class Load:
     checks_digest: bool = True
     lost_reply_probability: float = 0.0
     is_hedging: bool = True
+    first_url_share: float | None = None
 
     async def run_share(self, index: int, share_count: int, start_s: float) -> "LoadResult":
         exchanges = self.exchanges[index::share_count]
@@ -53,15 +55,40 @@ class Summable:
             setattr(self, name, getattr(self, name) + value)
 
 
+class ExchangeRecord(NamedTuple):
+    """The Unix times at which the exchange was due and at which each of `PHASES` ended."""
+
+    scheduled_s: float
+    started_s: float
+    connected_s: float
+    secured_s: float
+    granted_s: float
+    finished_s: float
+    hedge_count: int
+    failure_count: int
+    first_url: str
+    reply_url: str
+
+
+PHASES = ("generator_lag", "tcp_handshake", "tls_handshake", "reservation", "upload")
+
+
 @dataclass
 class LoadResult(Summable):
-    """Times are Unix times. A store that gave up has no entry in `scheduled_s` and `finished_s`."""
+    """A store that gave up has no record."""
 
-    scheduled_s: list[float] = field(default_factory=list)
-    finished_s: list[float] = field(default_factory=list)
-    start_lags_s: list[float] = field(default_factory=list)
+    records: list[ExchangeRecord] = field(default_factory=list)
     error_counts: Counter[str] = field(default_factory=Counter)
     cpu_s: float = 0.0
+
+
+def create_failover(urls: Sequence[str], random_source: random.Random, first_url_share: float | None) -> Failover:
+    """`first_url_share` of the stores start at `urls[0]`. With None, each URL gets the same share."""
+    failover = Failover(urls, random_source, clock_scale=1.0)
+    if first_url_share is not None and len(urls) > 1:
+        is_first = random_source.random() < first_url_share
+        failover.set_learned_urls([urls[0] if is_first else random_source.choice(urls[1:])])
+    return failover
 
 
 class _Generator:
@@ -79,8 +106,8 @@ class _Generator:
                 tasks.create_task(self._run_store(exchange, scheduled_s))
 
     async def _run_store(self, exchange: Exchange, scheduled_s: float) -> None:
-        self.result.start_lags_s.append(time.time() - scheduled_s)
-        failover = Failover(self._load.replica_urls, self._random_source, clock_scale=1.0)
+        started_s = time.time()
+        failover = create_failover(self._load.replica_urls, self._random_source, self._load.first_url_share)
         load, counts = self._load, self.result.error_counts
         link = Link(
             load.replica_urls,
@@ -90,17 +117,19 @@ class _Generator:
             load.lost_reply_probability,
             load.is_hedging,
         )
-        is_granted, hold_s = False, PENDING_HOLD_S if exchange.increment.envelope else 0.0
+        granted_s, hold_s = 0.0, PENDING_HOLD_S if exchange.increment.envelope else 0.0
+        first_url, failure_count = failover.replica_url, 0
         while (attempt_s := time.time()) < scheduled_s + DEADLINE_S:
             retry_after_s = 0.0
             try:
                 with contextlib.closing(link):
-                    if not is_granted:
+                    if not granted_s:
                         await self._post(link, failover, exchange.reserve_request)
-                        is_granted, attempt_s = True, time.time()
+                        granted_s = attempt_s = time.time()
                     self._check_replies(exchange, await self._post(link, failover, exchange.upload_request, hold_s))
-                    self.result.scheduled_s.append(scheduled_s)
-                    self.result.finished_s.append(time.time())
+                    times_s = scheduled_s, started_s, link.connected_s, link.secured_s, granted_s, time.time()
+                    record = ExchangeRecord(*times_s, link.hedge_count, failure_count, first_url, link.reply_url)
+                    self.result.records.append(record)
                     return
             except OSError as error:
                 self.result.error_counts[type(error).__name__] += 1
@@ -109,6 +138,7 @@ class _Generator:
                     raise
                 self.result.error_counts[error.refusal.code.value] += 1
                 retry_after_s = error.refusal.retry_after_s or 0.0
+            failure_count += 1
             await asyncio.sleep(failover.record_failure(time.time() - attempt_s, retry_after_s))
 
     async def _post(self, link: Link, failover: Failover, request: bytes, hold_s: float = 0.0) -> list[bytes]:
@@ -155,10 +185,9 @@ def run_load(
     load,
     cpus: Sequence[int],
     on_start: Callable[[], None] = lambda: None,
-    on_finish: Callable[[], None] = lambda: None,
     start_s: float | None = None,
 ):
-    """Sum `load.run_share` over one process per CPU. Callbacks run just before the first store and after the last."""
+    """Sum `load.run_share` over one process per CPU. `on_start` runs just before the first store."""
     context = multiprocessing.get_context("fork")
     pipes, processes = [], []
     try:
@@ -178,7 +207,6 @@ def run_load(
         result = pipes[0].recv()
         for pipe in pipes[1:]:
             result.add_result(pipe.recv())
-        on_finish()
         return result
     finally:
         for process in processes:

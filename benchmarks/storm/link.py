@@ -47,14 +47,23 @@ class Link:
         self._lost_reply_probability = lost_reply_probability
         self._link_times = LinkTimes()
         self._kept: _Attempt | None = None
+        self.connected_s = self.secured_s = 0.0
+        """The Unix times at which the first TCP handshake and the first TLS handshake ended."""
+        self.hedge_count = 0
+        self.reply_url = ""
 
     def close(self) -> None:
         if self._kept is not None:
             self._kept.connection.close()
             self._kept = None
 
-    async def post(self, url: str, request: bytes, timeout_s: float, is_held: bool = False) -> tuple[int, bytes]:
-        """Return the reply's status and body, or raise `OSError`. Call `close` before `url` changes."""
+    async def post(
+        self, url: str, request: bytes, timeout_s: float, is_held: bool = False, silence_timeout_s: float | None = None
+    ) -> tuple[int, bytes]:
+        """Return the reply's status and body, or raise `OSError`. Call `close` before `url` changes.
+
+        `silence_timeout_s` bounds the wait for each heartbeat of a hold.
+        """
         loop = asyncio.get_running_loop()
         outcome = loop.create_future()
 
@@ -66,11 +75,12 @@ class Link:
         def start_hedge(url: str) -> _Attempt:
             is_sent = any(stage >= Stage.WAITING for stage, _ in hedged.attempts.values())
             self._event_counts["request_hedge" if is_sent else "connection_hedge"] += 1
+            self.hedge_count += 1
             return start_attempt(url)
 
         async def run_attempt(attempt: _Attempt) -> None:
             try:
-                reply = await self._send_request(attempt, request, hedged)
+                reply = await self._send_request(attempt, request, hedged, silence_timeout_s)
             except OSError as error:
                 if not hedged.record_failure(attempt, time.monotonic()):
                     outcome.set_exception(error)
@@ -79,7 +89,7 @@ class Link:
                 hedged.record_failure(attempt, time.monotonic())
                 return
             hedged.select_winner(attempt, time.monotonic())
-            self._kept = attempt
+            self._kept, self.reply_url = attempt, attempt.url
             outcome.set_result(reply)
 
         def check_timers() -> None:
@@ -110,14 +120,19 @@ class Link:
             finally:
                 timer.cancel()
 
-    async def _send_request(self, attempt: _Attempt, request: bytes, hedged: HedgedRequest) -> tuple[int, bytes]:
+    async def _send_request(
+        self, attempt: _Attempt, request: bytes, hedged: HedgedRequest, silence_timeout_s: float | None
+    ) -> tuple[int, bytes]:
         def record_connection() -> None:
+            self.connected_s = self.connected_s or time.time()
             hedged.record_progress(attempt, Stage.SENDING, time.monotonic(), is_measurement=True)
 
         if attempt.connection is None:
             attempt.connection = Connection(None)
             await attempt.connection.connect(*_get_address(attempt.url), self._ca_certificate, record_connection)
+            self.secured_s = self.secured_s or time.time()
         hedged.record_progress(attempt, Stage.WAITING, time.monotonic())
+        attempt.connection.timeout_s = silence_timeout_s
         reply = await attempt.connection.post(request)
         if self._random_source.random() < self._lost_reply_probability:
             await asyncio.Future()

@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import os
 import tempfile
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -16,9 +15,11 @@ from benchmarks.storm.chain import create_chain
 from benchmarks.storm.gateways import start_gateways
 from benchmarks.storm.generator import Load, run_load
 from benchmarks.storm.holds import hold_downloads
-from benchmarks.storm.monitor import ServerMonitor
-from benchmarks.storm.summary import check_totals, summarize_load, unmask_exchanges
+from benchmarks.storm.monitor import SAMPLE_INTERVAL_S, Monitor
+from benchmarks.storm.summary import check_totals, find_main_period_s, summarize_load, unmask_exchanges
 from benchmarks.storm.targets import TARGETS
+from fedbandit.admin.client import AdminClient
+from fedbandit.admin.health import combine_gateways, probe_replicas
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.server.deployment import ClusterOptions
 from fedbandit.server.local_cluster import LocalCluster, LocalGateways
@@ -44,6 +45,7 @@ class Scenario:
     is_hedging: bool = True
     gateway_count: int = 0
     hold_count: int = 0
+    first_url_share: float | None = None
 
 
 def divide_cpus(replica_count: int, cores_per_replica: int) -> tuple[list[list[int]], list[int]]:
@@ -60,6 +62,9 @@ def divide_cpus(replica_count: int, cores_per_replica: int) -> tuple[list[list[i
 
 
 def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
+    """A peer has neither gateways nor holds, and `leader_core_us` is 0."""
+    if target_name != "fedbandit":
+        scenario = dataclasses.replace(scenario, gateway_count=0, hold_count=0)
     cpu_sets, generator_cpus = divide_cpus(scenario.replica_count, scenario.cores_per_replica)
     active_count = WARM_UP_STORE_COUNT + scenario.store_count
     with contextlib.ExitStack() as stack:
@@ -86,6 +91,7 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
             window_s=0.3,
             checks_digest=target.read_totals is not None,
             is_hedging=scenario.is_hedging,
+            first_url_share=scenario.first_url_share,
         )
         time.sleep(SETTLE_S)
         run_load(warm_up, generator_cpus)
@@ -95,7 +101,10 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
         exchanges = chain.exchanges[WARM_UP_STORE_COUNT:active_count]
         load = dataclasses.replace(warm_up, exchanges=exchanges, window_s=scenario.window_s)
         held_ids = list(chain.tokens)[active_count : active_count + scenario.hold_count]
-        with hold_downloads(front, held_ids, scenario.window_s, generator_cpus) as hold_figures:
+        with hold_downloads(front, held_ids, load, generator_cpus) as hold_figures:
+            if held_ids and gateways:
+                links = combine_gateways(probe_replicas(AdminClient(chain.admin_config)))
+                hold_figures["held_counts_by_gateway"] = [each.held_count for each in links]
             figures = _measure_storm(scenario, load, target.cluster, gateways, cpu_sets, generator_cpus)
         figures |= hold_figures
         figures["merged_count"] = 0
@@ -117,52 +126,46 @@ def _measure_storm(
     cpu_sets: list[list[int]],
     generator_cpus: list[int],
 ) -> dict[str, object]:
-    monitor, is_finished = ServerMonitor({cpu for cpus in cpu_sets for cpu in cpus}), threading.Event()
     leader = cluster.find_leader() if cluster else None
+    leader_pid = cluster.get_pid(leader) if cluster else None
     replica_indexes = range(scenario.replica_count)
     if scenario.fault == "restart-all":
         for index in replica_indexes:
             cluster.kill_replica(index)
 
-    def inject_fault_and_sample() -> float:
+    def inject_fault() -> float:
         """Return the time of the fault."""
+        time.sleep(OUTAGE_S if scenario.fault == "restart-all" else scenario.window_s / 2)
+        fault_s = time.time()
         if scenario.fault == "restart-all":
-            time.sleep(OUTAGE_S)
             for index in replica_indexes:
                 cluster.start_replica(index)
         elif scenario.fault in ("kill-leader", "freeze-leader"):
-            time.sleep(scenario.window_s / 2)
-            monitor.sample_processes()
             (cluster.kill_replica if scenario.fault == "kill-leader" else cluster.pause_replica)(leader)
         elif scenario.fault == "kill-gateway":
-            time.sleep(scenario.window_s / 2)
-            monitor.sample_processes()
             gateways.kill_replica(0)
-        fault_s = time.time()
-        while not is_finished.wait(0.5):
-            monitor.sample_processes()
         return fault_s
 
-    def start_storm() -> None:
-        monitor.start_measurement()
-        futures.append(executor.submit(inject_fault_and_sample))
-
     futures = []
-    with ThreadPoolExecutor(1) as executor:
-        try:
-            result = run_load(load, generator_cpus, start_storm, monitor.sample_processes)
-        finally:
-            is_finished.set()
-    fault_s = futures[0].result()
-    figures = summarize_load(result, scenario.store_count)
-    cpu_s_by_role = monitor.get_cpu_s_by_role()
+    with Monitor.for_server({cpu for cpus in cpu_sets for cpu in cpus}) as monitor, ThreadPoolExecutor(1) as executor:
+        result = run_load(load, generator_cpus, lambda: futures.append(executor.submit(inject_fault)))
+    figures, recording, fault_s = summarize_load(result, scenario.store_count), monitor.recording, futures[0].result()
+    (start_s, main_end_s), end_s = find_main_period_s(result), max(each.finished_s for each in result.records)
+    end_s += SAMPLE_INTERVAL_S  # The interpolation between two samples then misses no work.
+    cpu_s_by_role = recording.measure_roles_s(start_s - SAMPLE_INTERVAL_S, end_s)
     figures["exchanges_per_core_s"] = scenario.store_count / cpu_s_by_role.total()
     figures["exchange_cpu_us"] = {role: round(1e6 * s / scenario.store_count) for role, s in cpu_s_by_role.items()}
     figures["peak_server_rss_mib"] = monitor.peak_memory_bytes / 2**20
+    figures["server_until_90_percent"] = recording.summarize_period(start_s, main_end_s)
     if scenario.fault == "restart-all":
-        figures["last_acknowledgement_after_restart_s"] = max(result.finished_s) - fault_s
+        figures["last_acknowledgement_after_restart_s"] = end_s - fault_s
     elif scenario.fault == "freeze-leader":
         cluster.resume_replica(leader)
-    elif cluster and scenario.fault != "kill-leader":
-        figures["has_leader_changed"] = cluster.find_leader() != leader
+    leader_cpu_s = 0.0
+    if cluster:
+        last_leader = cluster.find_leader()
+        figures["has_leader_changed"] = last_leader != leader
+        leader_cpu_s = recording.measure_process_s(leader_pid, start_s - SAMPLE_INTERVAL_S, fault_s)
+        leader_cpu_s += recording.measure_process_s(cluster.get_pid(last_leader), fault_s, end_s)
+    figures["leader_core_us"] = 1e6 * leader_cpu_s / scenario.store_count
     return figures
