@@ -1,5 +1,6 @@
 """Payloads, tags, store IDs, local dates, time zones and caps in CSV files."""
 
+import contextlib
 import csv
 import tempfile
 from datetime import UTC, datetime
@@ -11,6 +12,7 @@ from hypothesis import strategies as st
 
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.store_profile import StoreProfile
+from fedbandit.spreadsheets.number_cells import parse_count
 from fedbandit.spreadsheets.readers import CsvOptions, read_offers, read_store_file
 from fedbandit.spreadsheets.time_cells import LOCAL_TIME, format_offer_time
 
@@ -52,8 +54,11 @@ def test_local_dates_replace_absolute_ones_and_are_formatted_for_another_import(
 @pytest.mark.parametrize(
     ("cells", "message"),
     [
-        ({"print_cap": "1000"}, "line 2: print_cap '1000' would not be enforced"),
-        ({"Redemption Cap": "0"}, "line 2: redemption_cap '0' would not be enforced"),
+        ({"print_cap": "1.5"}, "line 2: print_cap '1.5' is not a whole number"),
+        ({"print_cap": "1.2E+05"}, "line 2: print_cap '1.2E.05' is not a whole number"),
+        ({"print_cap": "-5"}, "line 2: print_cap '-5' is not a whole number"),
+        ({"print_cap": "1" + "0" * 13}, "must be from 1 to 1,000,000,000,000"),
+        ({"Redemption Cap": "0"}, "line 2: redemption_cap '0' must be from 1"),
         ({"payload": "8.11001E+33"}, "payload '8.11001E.33' was rounded"),
         ({"payload": "x" * 2001}, "has 2,001 characters"),
         ({"tags": "deli,,fuel"}, "tags 'deli,,fuel' is empty"),
@@ -66,9 +71,19 @@ def test_invalid_cell_is_named(tmp_path, cells, message):
         read_offer(tmp_path, cells)
 
 
-def test_empty_cap_column_gets_a_warning(tmp_path, caplog):
-    read_offer(tmp_path, {"print_cap": ""})
-    assert "enforces no caps" in caplog.text
+@pytest.mark.parametrize("text", ["30000", "30,000", "30.000", "30 000", "30'000", "30000.0", "30.000,00", "30,000.00"])
+def test_caps_are_read_and_an_empty_cell_removes_one(tmp_path, text):
+    offer = read_offer(tmp_path, {"print_cap": text, "Max Redemptions": "7"})
+    assert (offer.print_cap, offer.redemption_cap) == (30_000, 7)
+    offer = read_offer(tmp_path, {"print_cap": ""}, [offer])
+    assert (offer.print_cap, offer.redemption_cap) == (None, 7)
+
+
+@given(st.text("0159,. '-e\u0663", max_size=14))
+def test_count_is_refused_or_has_the_digits_of_its_text(text):
+    with contextlib.suppress(ValueError):
+        count = parse_count(text)
+        assert int("".join(filter(str.isdigit, text))) in (count, 10 * count, 100 * count)
 
 
 def test_store_file_changes_only_the_columns_that_it_has(tmp_path):

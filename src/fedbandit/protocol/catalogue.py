@@ -16,6 +16,7 @@ from fedbandit.protocol.limits import (
     MAX_SEGMENT_COUNT,
     MAX_TIME_S,
     MIN_VIEW_AGE_LIMIT_S,
+    Cap,
     Count,
     Identifier,
     LevelLifts,
@@ -59,6 +60,9 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     """Wall times in each store's zone, as the Unix times at which UTC shows them. `start_s` and `end_s` apply too."""
     min_delay_s: Seconds = 0.0
     """No redemption is reported sooner after its decision, so the chain asks for no evidence that waits less."""
+    print_cap: Cap | None = None
+    redemption_cap: Cap | None = None
+    """Chain-wide totals for this `offer_id`. A store serves the offer only within its quota of each."""
 
     def __post_init__(self) -> None:
         if self.end_s is not None and self.end_s <= self.start_s:
@@ -73,6 +77,10 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     @property
     def has_store_limit(self) -> bool:
         return bool(self.tags or self.store_ids)
+
+    @property
+    def has_cap(self) -> bool:
+        return self.print_cap is not None or self.redemption_cap is not None
 
     @property
     def has_local_dates(self) -> bool:
@@ -171,6 +179,13 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
         if not any(offer.has_store_limit or offer.has_local_dates for offer in self.offers):
             return self
         return replace(self, offers=tuple(offer.limit_to_profile(store_id, profile) for offer in self.offers))
+
+    def pause_capped_offers(self) -> Self:
+        """Return what a store without quotas may serve."""
+        if not any(offer.has_cap for offer in self.offers):
+            return self
+        offers = tuple(replace(offer, is_paused=True) if offer.has_cap else offer for offer in self.offers)
+        return replace(self, offers=offers)
 
     def _apply_campaign_period(self) -> Self:
         if not self.limits_offers:

@@ -36,7 +36,8 @@ def convert_catalogue(encoded: bytes, catalogue_format: int) -> bytes:
     if catalogue_format > WHOLE_CATALOGUE_FORMAT:
         return encoded
     catalogue = decode_catalogue(encoded)
-    if (limited := catalogue.limit_to_profile("", EMPTY_PROFILE)) is not catalogue:  # That store cannot filter it.
+    limited = catalogue.limit_to_profile("", EMPTY_PROFILE).pause_capped_offers()  # That store cannot filter it.
+    if limited is not catalogue:
         encoded = encode_message(limited)
     return encode_message(_select_fields(encoded, _FORMAT_1_CATALOGUE_FIELDS, FORMAT_1_OFFER_FIELDS))
 

@@ -40,6 +40,7 @@ MIN_OFFER_VALUE = 1e-9
 MIN_PERIOD_LIMIT = 1_000_000
 """In nanoepsilon. Both minima are checked where a change is entered, so that a stored lower value still opens."""
 MAX_OFFER_VALUE = 1e12
+MAX_CAP = 10**12
 DIGEST_BYTES = 32
 SALT_BYTES = 16
 MAX_ENVELOPE_BYTES = 128
@@ -59,6 +60,7 @@ LevelLifts = Annotated[
 ]
 DecisionCount = Annotated[int, Meta(ge=0, le=MAX_DECISION_COUNT)]
 SequenceNumber = Annotated[int, Meta(ge=1, le=2**31 - 1)]
+Cap = Annotated[int, Meta(ge=1, le=MAX_CAP)]
 Cost = Annotated[int, Meta(ge=1, le=2**53)]
 """A privacy cost in nanoepsilon: units of 1e-9 epsilon."""
 Digest = Annotated[bytes, Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]

@@ -1,7 +1,7 @@
 """The offer state: which offers a store may serve, and when. It applies to whatever catalogue the store has.
 
 Invariant: it only withholds offers. An offer that it does not name is paused, and so is one whose tags, store IDs or
-local dates have changed.
+local dates have changed, or that has gained a cap.
 """
 
 import itertools
@@ -66,9 +66,10 @@ def apply_offer_state(catalogue: Catalogue, encoded_state: bytes) -> Catalogue:
 
 
 def _hash_filter(offer: Offer) -> bytes | None:
-    if not (offer.has_store_limit or offer.has_local_dates):
+    if not (offer.has_store_limit or offer.has_local_dates or offer.has_cap):
         return None
-    return compute_tag(encode_message((offer.tags, offer.store_ids, offer.local_start_s, offer.local_end_s)))[:6]
+    caps = offer.print_cap is None, offer.redemption_cap is None
+    return compute_tag(encode_message((offer.tags, offer.store_ids, offer.local_start_s, offer.local_end_s, caps)))[:6]
 
 
 def _get_key(offer: Offer, is_by_number: bool) -> int:

@@ -12,6 +12,7 @@ _FULL_WIDTH_MARKS = str.maketrans("\uff0e\uff0c", ".,")
 _SUBUNIT_SYMBOLS = ("\u00a2", "\uffe0", "\u20a5", "\u20b0")
 _DURATION_PATTERN = re.compile(r"(\d{1,12})(?:[.,]0{1,2})? ?([a-z]*)")
 _GROUPED_PATTERN = re.compile(r"[1-9]\d{0,2}([,. '\u2019])\d{3}(?:\1\d{3}){0,2}")
+_COUNT_PATTERN = re.compile(r"(\d{1,18}|[1-9]\d{0,2}([,. '\u2019])\d{3}(?:\2\d{3}){0,4})(?:(?!\2)[.,]0{1,2})?")
 _UNIT_SECONDS = {
     name: seconds
     for names, seconds in [
@@ -77,6 +78,13 @@ def remove_grouping(text: str) -> str:
     """In a whole number, a separator before three digits groups thousands, unless they are zeros as in 30.000."""
     grouped = None if isinstance(text, NumberText) else _GROUPED_PATTERN.fullmatch(text)
     return text.replace(grouped[1], "") if grouped and not re.fullmatch(r"\d+[.,]000", text) else text
+
+
+def parse_count(text: str) -> int:
+    """A count has no fraction, so a separator before three digits groups thousands. Spreadsheets append ".00"."""
+    if match := _COUNT_PATTERN.fullmatch(text.translate(_FULL_WIDTH_MARKS)):
+        return int(match[1].replace(match[2] or ",", ""))
+    raise ValueError("is not a whole number; write it like 50000 or 50,000")
 
 
 def parse_duration_s(text: str) -> float:

@@ -19,6 +19,7 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import (
     DEFAULT_OUTCOME_WINDOW_S,
+    MAX_CAP,
     MAX_LISTED_STORE_COUNT,
     MAX_NAME_LENGTH,
     MAX_OFFER_COUNT,
@@ -31,7 +32,7 @@ from fedbandit.protocol.limits import (
     MIN_VIEW_AGE_LIMIT_S,
 )
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, is_iana_name
-from fedbandit.spreadsheets.number_cells import AmountParser, parse_duration_s, parse_rate
+from fedbandit.spreadsheets.number_cells import AmountParser, parse_count, parse_duration_s, parse_rate
 from fedbandit.spreadsheets.table import (
     MAX_REPORTED_ERROR_COUNT,
     WORKBOOK_SIGNATURES,
@@ -64,10 +65,6 @@ _STORE_COLUMNS = (
     Column("time_zone", ("tz", "iana_time_zone"), is_required=False),
     Column("tags", ("tag", "store_tags"), is_required=False),
 )
-_CAP_COLUMNS = (
-    Column("print_cap", ("max_prints", "print_limit"), is_required=False),
-    Column("redemption_cap", ("max_redemptions", "redemption_limit"), is_required=False),
-)
 _OFFER_COLUMNS = (
     Column("offer_id", ("id",)),
     Column("name", ("offer_name",)),
@@ -87,7 +84,8 @@ _OFFER_COLUMNS = (
     Column("payload", is_required=False, is_verbatim=True),
     Column("tags", ("tag", "store_tags"), is_required=False),
     Column("store_ids", ("store_id", "stores"), is_required=False),
-    *_CAP_COLUMNS,
+    Column("print_cap", ("max_prints", "print_limit"), is_required=False, is_numeric=True),
+    Column("redemption_cap", ("max_redemptions", "redemption_limit"), is_required=False, is_numeric=True),
 )
 _AMOUNT = re.compile(r"\W{0,2}\d[\d.,' ]*\W?")
 _AMBIGUOUS_COMMA = re.compile(r"\D*\d+,\d{3}\D*")
@@ -193,9 +191,6 @@ def read_offer_updates(
             "or rename it to segments to serve the offers only there"
         )
     parser = _OfferParser(table.rows, options, listed or ())
-    for column in _CAP_COLUMNS:
-        if column.name in table.titles and not any(row.cells[column.name] for row in table.rows):
-            logger.warning("%s: the column %s is empty, and this version enforces no caps", path, column.name)
     return table.parse_rows(parser.parse_offer, options.max_error_count), parser.list_absent_fields(table.titles)
 
 
@@ -265,6 +260,8 @@ class _OfferParser:
             "payload": ("payload", parse_payload),
             "tags": ("tags", _parse_tags),
             "store_ids": ("store_ids", lambda text: _parse_list(text, "stores", MAX_LISTED_STORE_COUNT)),
+            "print_cap": ("print_cap", _parse_cap),
+            "redemption_cap": ("redemption_cap", _parse_cap),
         }
         """The field of `Offer` and its parser, by column name. Each date sets two other fields."""
 
@@ -278,8 +275,6 @@ class _OfferParser:
         offer_id = self._keys.parse_key(row)
         if offer_id not in self._listed and not {"name", "value"} <= row.cells.keys():
             raise ValueError(f"offer_id {offer_id!r} is not in the catalogue, so it needs the columns name and value")
-        for column in _CAP_COLUMNS:
-            row.parse_cell(column.name, _refuse_cap)
         return self._update_offer(self._listed.get(offer_id, Offer(offer_id)), row)
 
     def parse_period(self, row: Row) -> tuple[float, float | None]:
@@ -337,11 +332,11 @@ def _parse_tags(text: str) -> tuple[str, ...]:
     return _parse_list(text.lower(), "tags", MAX_TAG_COUNT)
 
 
-def _refuse_cap(text: str) -> None:
-    if text:
-        raise ValueError(
-            "would not be enforced, because this version has no caps; empty the cell to serve the offer without one"
-        )
+def _parse_cap(text: str) -> int | None:
+    cap = parse_count(text) if text else None
+    if cap is not None and not 1 <= cap <= MAX_CAP:
+        raise ValueError(f"must be from 1 to {MAX_CAP:,}; leave it empty for no cap, or pause the offer")
+    return cap
 
 
 def read_columns(

@@ -52,8 +52,8 @@ def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions
     """Show how a CSV or XLSX file is read. Needs no cluster.
 
     Columns: offer_id, name, value, and optionally start, end, outcome_window_s, min_delay_s, max_view_age_s,
-    segments, tags, store_ids, prior_rate and payload. An end date without a time includes that whole day. A date such
-    as "2027-03-01 local" is in each store's time zone.
+    segments, tags, store_ids, prior_rate, print_cap, redemption_cap and payload. An end date without a time includes
+    that whole day. A date such as "2027-03-01 local" is in each store's time zone.
     """
     _report_offers([describe_offer(offer) for offer in read_offers(csv_path, csv_options)], json_path)
 
@@ -104,6 +104,8 @@ def import_offers(
 @click.option("--tags", default="", help="Serve it only in stores with one of these tags, or in those of --store-ids.")
 @click.option("--store-ids", default="", help="Separated by commas.")
 @click.option("--payload", default="", help="Text that each decision returns, such as what a terminal prints.")
+@click.option("--print-cap", default="", metavar="COUNT", help="The chain never prints more.")
+@click.option("--redemption-cap", default="", metavar="COUNT", help="Stores pace their prints to this total.")
 @click.option("--prior-rate", default="", metavar="RATE", help="The expected redemption rate, such as 4.5%.")
 @add_date_options
 @session_option

@@ -3,6 +3,7 @@
 Invariants:
 - Its catalogue only withholds offers, so a missing, damaged or outdated file is ignored.
 - It has only the fields of catalogue format 1, so a release that refuses the rest of the state still obeys it.
+  Those cannot state a cap, so a capped offer is paused.
 """
 
 import os
@@ -50,7 +51,8 @@ class RecallFile:
 
     def _write_catalogue(self, latest: LatestCatalogue, is_durable: bool) -> bool:
         """Extending the file to the uncompressed size leaves space for a larger catalogue."""
-        content = encode_message((self._owner_tag, replace(latest, catalogue=remove_later_fields(latest.catalogue))))
+        catalogue = remove_later_fields(latest.catalogue.pause_capped_offers())
+        content = encode_message((self._owner_tag, replace(latest, catalogue=catalogue)))
         with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
             compressed, size = zlib.compress(content, level=1), file.seek(0, os.SEEK_END)
             with suppress(OSError):

@@ -32,6 +32,8 @@ def describe_offer(offer: Offer) -> dict[str, object]:
         "prior_rate": offer.prior_rate,
         "tags": format_identifiers(offer.tags) or None,
         "store_ids": format_identifiers(offer.store_ids) or None,
+        "print_cap": offer.print_cap,
+        "redemption_cap": offer.redemption_cap,
         "payload": offer.payload or None,
     }
 

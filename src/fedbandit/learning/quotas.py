@@ -1,0 +1,98 @@
+"""How a chain-wide cap becomes store quotas. The coordinator and the simulator run the same functions.
+
+A cap is granted in tranches, each of which is split by the stores' public checkout rates. No quota is ever returned.
+
+Invariant: the quotas of a tranche sum to at most its count, whatever the weights.
+"""
+
+import bisect
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.protocol.clock import DAY_S
+
+UNITS_PER_REDEMPTION = 1_000
+"""A redemption cap is split in these units, so that it reaches every store. A print cap is split in whole prints."""
+LEAD_TIME_S = 2 * DAY_S
+"""The first tranche precedes an offer's start by this much, so that an offline store can start on time."""
+UNDATED_LIFE_S = DAY_S
+"""Takes the place of the life of an offer without an end."""
+STAGE_PROGRESS = (0.0, 1 / 64, 1 / 16, 1 / 4, 1 / 2)
+STAGE_PERCENTS = (4, 15, 40, 80, 100)
+"""The part of the cap that is granted from each progress on. It stays ahead of an even pace."""
+SETTLED_STORE_SHARE = 0.9
+"""If so many stores report a settled rate, waiting for better weights gains nothing."""
+SETTLED_PERCENT = 80
+"""The rest is kept for new and wiped stores."""
+
+_GOLDEN_GAMMA, _FIRST_MULTIPLIER, _SECOND_MULTIPLIER = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
+
+
+class Apportionment(NamedTuple):
+    scale: float
+    """The argument of `compute_quotas`."""
+    quota_sum: int
+
+
+def compute_granted_percent(progress: float, *, has_end: bool, connected_share: float, settled_share: float) -> int:
+    """Return the part of a cap that is due.
+
+    Args:
+        progress: The elapsed share of the offer's life, from the time at which a store could first print it.
+        has_end: Without an end, every connected store uses its quota in time, so the weights hardly matter.
+        connected_share: The share of the stores that ask for quotas.
+        settled_share: The share of the stores whose checkout rate covers a day.
+    """
+    if progress >= STAGE_PROGRESS[-1] or (not has_end and connected_share == 1):
+        return 100
+    if not has_end or settled_share >= SETTLED_STORE_SHARE:
+        return SETTLED_PERCENT
+    return STAGE_PERCENTS[max(0, bisect.bisect_right(STAGE_PROGRESS, progress) - 1)]
+
+
+def compute_offsets(seeds: NDArray[np.uint64], store_indexes: NDArray[np.uint64]) -> FloatArray:
+    """Return a pseudorandom number in [0, 1) for each pair, by the SplitMix64 generator. The arguments broadcast."""
+    state = seeds + store_indexes * np.uint64(_GOLDEN_GAMMA)
+    state = (state ^ state >> np.uint64(30)) * np.uint64(_FIRST_MULTIPLIER)
+    state = (state ^ state >> np.uint64(27)) * np.uint64(_SECOND_MULTIPLIER)
+    offsets: FloatArray = (state >> np.uint64(40)) / 2.0**24
+    return offsets
+
+
+def compute_quotas(scales: FloatArray | float, weights: FloatArray | float, offsets: FloatArray) -> IntArray:
+    """Round at random, so that a count below the number of stores works. One store's quota needs no other's weight."""
+    return (scales * weights + offsets).astype(np.int64)
+
+
+def apportion_tranche(count: int, weights: FloatArray, offsets: FloatArray) -> Apportionment:
+    """Bisect for a scale at which the quotas sum to `count`, or to less after a tie. Some weight is positive."""
+    weight_sum, fixed_sum = float(weights.sum()), 0
+    margin = 1 + 2 * math.sqrt(len(weights))  # Four standard deviations of the rounding.
+    while True:
+        low, high = max(0, count - margin) / weight_sum, (count + margin) / weight_sum
+        low_quotas, high_quotas = (compute_quotas(scale, weights, offsets) for scale in (low, high))
+        if low_quotas.sum() <= count < high_quotas.sum():
+            break
+        margin *= 2
+    while (low_sum := fixed_sum + int(low_quotas.sum())) < count and low < (middle := (low + high) / 2) < high:
+        quotas = compute_quotas(middle, weights, offsets)
+        if fixed_sum + int(quotas.sum()) <= count:
+            low, low_quotas = middle, quotas
+        else:
+            high, high_quotas = middle, quotas
+        is_open = low_quotas != high_quotas
+        if 2 * np.count_nonzero(is_open) < len(weights):  # The other quotas are the same for every scale that is left.
+            fixed_sum += int(low_quotas[~is_open].sum())
+            weights, offsets = weights[is_open], offsets[is_open]
+            low_quotas, high_quotas = low_quotas[is_open], high_quotas[is_open]
+    return Apportionment(low, low_sum)
+
+
+def split_tranche(count: int, weights: FloatArray, seed: int) -> IntArray:
+    """Return every store's quota. A store with the weight 0 gets none, and at least one weight is positive."""
+    offsets = compute_offsets(np.array([seed], np.uint64), np.arange(len(weights), dtype=np.uint64))
+    return compute_quotas(apportion_tranche(count, weights, offsets).scale, weights, offsets)
