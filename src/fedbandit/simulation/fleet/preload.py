@@ -6,8 +6,8 @@ code that it uses. Most of a store's private memory is therefore pages that hold
 adjacent pages. journal/design/store-process-cost.md has the gain of each step.
 """
 
+import dataclasses
 import gc
-import marshal
 import os
 import sys
 import tempfile
@@ -22,6 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.client.http.transport import HttpsTransport, TransportError
+from fedbandit.learning.view.model import decode_model, encode_model
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.privacy.noise import NoisePool
 from fedbandit.protocol import messages
@@ -29,7 +30,7 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.protocol.refusals import Refusal
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import KnownSections, View, ViewVersion
 from fedbandit.simulation.fleet.counters import create_shared_counters
@@ -41,31 +42,37 @@ from fedbandit.simulation.initial_model import encode_initial_model
 _OFFER_COUNT = 8
 _CHAIN_STORE_COUNT = 1_000
 _TIME_SCALE = 1_000.0
-_DURATION_S = 200.0
+_DURATION_S = 600.0
 _CONNECT_TIMEOUT_S = 0.3
+_SHARED_KEY_COUNT = 30
+_STORE_PACKAGES = ("fedbandit.client.", "fedbandit.learning.store.", "fedbandit.simulation.fleet.")
 _SPECIALIZING_RUN_COUNT = 3
 """The interpreter specializes code that runs once per store only in a later run."""
 
 _retained_objects: list[object] = []
 
 
-class _ViewTransport:
-    """Answers every download with one view. It refuses every reservation, so that no upload is open at the end."""
+class _StubTransport:
+    """Answers one store with a view that asks it for an increment, and grants and acknowledges that."""
 
-    def __init__(self, catalogue: Catalogue, budget: int) -> None:
-        now_s = Clock().get_time_s()
-        estimates = encode_initial_model(catalogue, now_s, _CHAIN_STORE_COUNT, budget)
-        view = View(ViewVersion(1, 0), now_s, encode_message(catalogue), estimates)
-        ledger = messages.Ledger(0, b"", 0, 0, 0, 0, 0, budget, 0.0)
-        self._reply = encode_message(messages.ViewReply(view, ledger))
-        self._refusal = Refusal(RefusalCode.TOO_EARLY, "this store is temporary", _DURATION_S, view.version, ledger)
+    def __init__(self, view: View, budget: int) -> None:
+        self._view, self._ledger = view, messages.Ledger(0, b"", 0, 0, 0, 0, 0, budget, 0.0)
 
     def post(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
     ) -> tuple[int, bytes]:
-        if path == messages.VIEW_PATH:
-            return HTTPStatus.OK, self._reply
-        return self._refusal.code.http_status, encode_message(self._refusal)
+        reply: messages.Message = messages.ViewReply(self._view, self._ledger)
+        if path == messages.RESERVE_PATH:
+            request = decode_message(body, messages.ReserveRequest)
+            sequence, digest, cost = request.sequence, request.digest, self._ledger.lifetime_cost + request.cost
+            self._ledger = replace(self._ledger, granted_sequence=sequence, granted_digest=digest, lifetime_cost=cost)
+            reply = messages.Grant(sequence, digest, self._view.version, self._ledger)
+        elif path == messages.UPLOAD_PATH:
+            sequence = self._ledger.granted_sequence
+            self._ledger = replace(self._ledger, merged_sequence=sequence, merged_count=sequence)
+            acknowledgement = messages.Acknowledgement(sequence, self._ledger.granted_digest, self._view.version)
+            reply = messages.UploadReply(acknowledgement, self._view, self._ledger)
+        return HTTPStatus.OK, encode_message(reply)
 
     def close(self) -> None:
         pass
@@ -75,23 +82,27 @@ def preload_store_code(plan: StorePlan) -> None:
     """Call it in a process with one thread, and `gc.freeze` after it. It sends view requests to one replica."""
     budget = convert_to_nanoepsilon(plan.config.privacy.epsilon)
     catalogue = Catalogue(tuple(Offer(str(number), number) for number in range(_OFFER_COUNT)))
-    transport = _ViewTransport(catalogue, budget)
+    now_s = Clock().get_time_s()
+    model = decode_model(encode_initial_model(catalogue, now_s, _CHAIN_STORE_COUNT, budget))
+    demands = (dataclasses.replace(model.demands[0], panel_probability=1.0, final_probability=1.0), *model.demands[1:])
+    estimates = encode_model(dataclasses.replace(model, demands=demands))
+    view = View(ViewVersion(1, 0), now_s, encode_message(catalogue), estimates)
 
     def run_store() -> None:
-        _run_store(plan, catalogue, transport)
+        _run_store(plan, catalogue, _StubTransport(view, budget))
         _request_view(plan.config)
         NoisePool().add_noise([0], budget)
 
-    for message_type in (messages.Grant, messages.UploadReply, Refusal):
-        with suppress(ProtocolError):
-            decode_message(b"", message_type)
+    with suppress(ProtocolError):
+        decode_message(b"", Refusal)
     run_store()
-    _compact_code(_trace_functions(run_store))
+    _compact_code(list(dict.fromkeys(_trace_functions(run_store) + _list_store_functions())))
     for _ in range(_SPECIALIZING_RUN_COUNT):  # Every child would otherwise write to the code and its functions.
         run_store()
+    _settle_classes()
 
 
-def _run_store(plan: StorePlan, catalogue: Catalogue, transport: _ViewTransport) -> None:
+def _run_store(plan: StorePlan, catalogue: Catalogue, transport: _StubTransport) -> None:
     plan = replace(
         plan,
         config=replace(plan.config, min_download_interval_s=0.0, download_mode="polling"),
@@ -132,8 +143,34 @@ def _trace_functions(run: Callable[[], None]) -> list[FunctionType]:
     return [each for each in gc.get_objects() if type(each) is FunctionType and id(each.__code__) in codes]
 
 
+def _list_store_functions() -> list[FunctionType]:
+    """Also those that the temporary store does not call, such as the uploads'."""
+    functions = (each for each in gc.get_objects() if type(each) is FunctionType)
+    return [each for each in functions if (each.__module__ or "").startswith(_STORE_PACKAGES)]
+
+
 def _compact_code(functions: list[FunctionType]) -> None:
+    """Only the code objects move. They hold the inline caches, and their names and line tables are never written."""
+    codes = [function.__code__ for function in functions]
+    _retained_objects.append([_copy_code(code) for code in codes])  # The first copy adds a cache to the original.
+    _retained_objects.append(codes)
     fill_allocator_gaps()
     for function in functions:
-        _retained_objects.append(function.__code__)
-        function.__code__ = marshal.loads(marshal.dumps(function.__code__))
+        function.__code__ = _copy_code(function.__code__)
+
+
+def _copy_code(code: CodeType) -> CodeType:
+    if not any(type(each) is CodeType for each in code.co_consts):
+        return code.replace()
+    return code.replace(
+        co_consts=tuple(_copy_code(each) if type(each) is CodeType else each for each in code.co_consts)
+    )
+
+
+def _settle_classes() -> None:
+    """Each of a class's first 30 instances shrinks the table of attribute names that all its instances share."""
+    for each in gc.get_objects():
+        if isinstance(each, type) and str(each.__module__).startswith("fedbandit."):
+            with suppress(TypeError):  # It is abstract, or has a built-in base class.
+                for _ in range(_SHARED_KEY_COUNT):
+                    object.__new__(each)
