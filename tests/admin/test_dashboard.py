@@ -73,8 +73,9 @@ def download_file(browser, link_text, path):
 
 
 def find_store(browser, store_id):
-    browser.find_element(By.NAME, "store_id").send_keys(store_id, Keys.ENTER)
-    wait_until(lambda: urlencode({"store_id": store_id}) in browser.current_url)
+    browser.find_element(By.NAME, "search").clear()
+    browser.find_element(By.NAME, "search").send_keys(store_id, Keys.ENTER)
+    wait_until(lambda: urlencode({"search": store_id}) in browser.current_url)
 
 
 @pytest.mark.slow
@@ -115,12 +116,15 @@ def test_operator_finds_stores_and_gets_errors_as_pages(browser, chain):
     browser.find_element(By.LINK_TEXT, "Outdated offers").click()
     states = {row[0]: row[-1] for row in read_rows(browser, "store-list")}
     assert states == dict.fromkeys(["001", LONG_ID], "never connected")
+    browser.back()
     find_store(browser, "002")
     assert dict(read_rows(browser, "store-list")).items() >= {"segment": SEGMENT, "offers": "current"}.items()
     find_store(browser, MARKUP)
-    assert f"store_id {MARKUP!r} is unknown" in read_text(browser, "error")
+    assert "No store matches" in read_text(browser, "store-list") and not browser.find_elements(By.TAG_NAME, "img")
     find_store(browser, "003 ")
     assert read_text(browser, "store-list").startswith("Store 003")
+    open_dashboard(browser, chain, f"/dashboard/stores?{urlencode({'store_id': MARKUP})}")
+    assert f"store_id {MARKUP!r} is unknown" in read_text(browser, "error")
     titles = {"?segment=closed": "Not found", "/foo": "Not found", "/export/stores?format=xml": "Invalid"}
     for suffix, title in titles.items():
         path = f"/dashboard{suffix}"

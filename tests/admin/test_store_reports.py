@@ -169,7 +169,22 @@ def test_store_is_silent_a_day_after_its_enrolment_and_then_not_active():
     records = list_records(coordinator)
     assert [record.store_id for record in records if record.is_silent] == ["a", "c"]
     states = [describe_store(record, coordinator.time_s)["state"] for record in records]
-    assert states == ["silent", "out of budget", "never connected", "never connected"]
+    assert states == ["silent", "out of budget (its privacy budget is spent)", "never connected", "never connected"]
+
+
+def test_exhausted_store_shows_the_limit_that_it_has_reached():
+    coordinator = InMemoryCoordinator()
+    coordinator.exchange(seal_increment("a", 1, cost=10))
+    coordinator.apply_change(SetBudgets(("a",), max_increment_count=1))
+    coordinator.exchange(seal_increment("b", 1, cost=1_000))
+    coordinator.apply(
+        Tick("replica", 1, coordinator.time_s * 1000, tuple("abc"), new_exhaustion_flags=dict.fromkeys("abc", True))
+    )
+    assert [describe_store(record, coordinator.time_s)["state"] for record in list_records(coordinator)] == [
+        "out of budget (it has sent 1 of its 1 increments)",
+        "out of budget (its privacy budget is spent)",
+        "out of budget (the store reports that its own limit is reached)",
+    ]
 
 
 def test_store_stays_current_after_a_change_that_only_another_segment_receives():

@@ -1,5 +1,6 @@
 """Users of a coordinator without I/O, and a browser without JavaScript for running replicas."""
 
+import html
 import json
 import os
 import re
@@ -14,6 +15,8 @@ from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.server.http import hash_token
 from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
+
+MULTIPART_TYPE = "multipart/form-data; boundary=----boundary"
 
 
 def submit_change(coordinator, change, token="admin", command_id=None, **fields):
@@ -84,3 +87,23 @@ class FormClient:
 
         wait_until(try_sign_in)
         return self
+
+
+def encode_multipart(fields, file_name=None, content=b""):
+    parts = [(f'name="{name}"', value.encode()) for name, value in fields.items()]
+    parts += [(f'name="file"; filename="{file_name}"', content)] * (file_name is not None)
+    template = b"------boundary\r\nContent-Disposition: form-data; %b\r\n\r\n%b\r\n"
+    return b"".join(template % (head.encode(), body) for head, body in parts) + b"------boundary--\r\n"
+
+
+def read_form(page, action):
+    """Return the values of the hidden and text fields."""
+    text = re.search(f'<form[^>]* action="{action}".*?</form>', page.text, re.DOTALL)[0]
+    return {
+        name: html.unescape(value) for name, value in re.findall(r'<input [^>]*?name="(\w+)" value="([^"]*)"', text)
+    }
+
+
+def upload_file(client, content, **fields):
+    body = encode_multipart({"csrf_token": client.get_csrf_token()} | fields, "März.csv", content)
+    return client.send("POST", paths.FLYER, body, {"Content-Type": MULTIPART_TYPE})

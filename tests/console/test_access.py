@@ -54,6 +54,7 @@ def test_every_route_has_a_permission():
     assert {each for (method, _), each in PERMISSIONS.items() if method != "GET"} == {
         Permission.PUBLIC,
         Permission.EDIT,
+        Permission.ADMINISTER,
     }
     for path in (schema.BACKUP_PATH, "/admin/v2/settings", schema.USERS_PATH):
         assert PERMISSIONS["GET", path] is Permission.ADMINISTER
@@ -74,7 +75,9 @@ def test_every_route_opens_for_exactly_the_credentials_of_its_permission(chain):
             for name, token in chain.tokens.items()
             if not is_refused(FormClient(chain).send(method, path, headers={"Authorization": f"Bearer {token}"}))
         }
-        assert accepted_tokens == (set() if is_page and permission is Permission.EDIT else expected), path
+        assert accepted_tokens == (
+            set() if is_page and permission in (Permission.EDIT, Permission.ADMINISTER) else expected
+        ), path
         accepted_sessions = {
             name
             for name, client in sessions.items()
@@ -108,8 +111,8 @@ def test_sign_in_leads_only_to_a_page(chain, target):
 
 
 def test_every_form_needs_its_csrf_token_and_the_same_origin(chain):
-    client, other = (FormClient(chain).start_session("editor", chain.tokens["editor"]) for _ in range(2))
-    fields = {"name": "editor", "token": chain.tokens["editor"]}
+    client, other = (FormClient(chain).start_session("admin", chain.tokens["admin"]) for _ in range(2))
+    fields = {"name": "admin", "token": chain.tokens["admin"]}
     for path in (path for method, path in ROUTES if method == "POST" and path.startswith("/dashboard")):
         for token in ("", "é", other.get_csrf_token()):
             assert client.post(path, fields | {"csrf_token": token}).status == 403, path

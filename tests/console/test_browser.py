@@ -1,7 +1,8 @@
-"""Two editors and a viewer in headless Chromium, against three replicas."""
+"""Two editors, an admin and a viewer in headless Chromium, against three replicas."""
 
 import contextlib
 import csv
+from datetime import date
 
 import pytest
 from msgspec.structs import replace
@@ -10,11 +11,13 @@ from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
+from fedbandit.coordinator.admin.schema import DASHBOARD_STORES_PATH
 from fedbandit.coordinator.console import paths
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
-from tests.admin.harness import OFFERS, run_chain
+from tests.admin.harness import OFFERS, run_chain, wait_for_sync
 from tests.browser import needs_browser, open_browser
-from tests.console.harness import create_user
+from tests.console.harness import FormClient, create_user
+from tests.spreadsheets.workbooks import Formula, Styled, write_workbook
 from tests.waiting import wait_until
 
 pytestmark = [needs_browser, pytest.mark.slow]
@@ -36,9 +39,19 @@ class Window:
         return self.browser.find_elements(By.CSS_SELECTOR, selector)
 
     def fill_fields(self, **values):
+        """Reach each field with the Tab key alone, and type over its text."""
         for name, text in values.items():
-            (field := self.browser.find_element(By.CSS_SELECTOR, f"main [name={name}]")).clear()
-            field.send_keys(text)
+            field = self.focus_control(f"main [name={name}]")
+            field.send_keys(*(() if field.tag_name == "select" else (Keys.CONTROL, "a", Keys.NULL, Keys.DELETE)), text)
+
+    def focus_control(self, selector, label=None):
+        is_focused = """const [selector, label] = arguments, element = document.activeElement;
+            return element.matches(selector) && [null, element.ariaLabel, element.innerText].includes(label)"""
+        for _ in range(100):
+            if self.browser.execute_script(is_focused, selector, label):
+                return self.browser.switch_to.active_element
+            ActionChains(self.browser).send_keys(Keys.TAB).perform()
+        raise AssertionError(f"the keyboard does not reach {selector} {label!r} in {self.read_text('body')}")
 
     def press_keys(self, *keys):
         """Type into the focused element, and wait for the next page."""
@@ -53,12 +66,8 @@ class Window:
 
     def activate_control(self, label):
         """Reach the link or button with the Tab key alone, and press Enter."""
-        for _ in range(100):
-            element = self.browser.switch_to.active_element
-            if element.tag_name in ("a", "button") and label in (element.get_attribute("aria-label"), element.text):
-                return self.press_keys(Keys.ENTER)
-            ActionChains(self.browser).send_keys(Keys.TAB).perform()
-        raise AssertionError(f"the keyboard does not reach {label!r} in {self.read_text('body')}")
+        self.focus_control("a, button", label)
+        self.press_keys(Keys.ENTER)
 
     def submit_form(self, label):
         """A replica can be without a quorum for a moment, on a loaded machine too."""
@@ -102,17 +111,18 @@ def test_editor_adds_pauses_resumes_and_retires_an_offer_by_keyboard(chain, wind
     eda.fill_fields(offer_id="a&b", name=MARKUP, value="0")
     eda.submit_form("Add")
     assert "must be above 0" in eda.read_text("[role=alert]")
-    eda.fill_fields(value="1.5")
+    eda.fill_fields(value="1.5", segments="rural", print_cap="5000")
     eda.submit_form("Add")
     assert f"offer a&b added: name {MARKUP}, value 1.5" in eda.read_text("#applied")
+    assert "segment rural\n5,000 prints" in eda.read_text("#catalogue")
     eda.replica_index = 1
     eda.open_page(paths.OFFERS)
     eda.submit_form("Pause a&b")
-    assert "have not confirmed the current offers yet: 3" in eda.read_text("#applied")
+    assert "0 of 3 stores have confirmed the current offers" in eda.read_text("#applied")
     assert describe_offers(chain)["a&b"] == (MARKUP, 1.5, True)
     eda.submit_form("Resume a&b")
     eda.activate_control("Edit a&b")
-    eda.list_elements("[name=is_confirmed]")[0].send_keys(Keys.SPACE)
+    eda.focus_control("[name=is_confirmed]").send_keys(Keys.SPACE)
     eda.submit_form("Retire")
     assert "a&b" not in describe_offers(chain)
 
@@ -120,7 +130,7 @@ def test_editor_adds_pauses_resumes_and_retires_an_offer_by_keyboard(chain, wind
     eda.fill_fields(id="a&b")
     eda.activate_control("Filter")
     actions = [cell.text for cell in eda.list_elements("#changes td:nth-child(3)")]
-    assert actions == ["retire_offers", "update_offers", "update_offers", "upsert_offers"]
+    assert actions == ["retire offers", *["pause, resume or revalue"] * 2, "add or edit offers"]
     assert MARKUP in eda.read_text("#changes") and not eda.list_elements("img")
     eda.browser.find_element(By.LINK_TEXT, "CSV").send_keys(Keys.ENTER)
     text = wait_until(lambda: (path := chain.directory / "changes.csv").exists() and path.read_text("utf-8-sig"))
@@ -145,14 +155,105 @@ def test_editor_corrects_and_applies_a_flyer(chain, windows):
     assert describe_offers(chain)["kiwi"] == ('Kiwi "é" <i>', 2, False)
 
 
+def test_editor_chooses_a_sheet_and_applies_a_workbook(chain, windows):
+    def upload_workbook():
+        eve.focus_control("[name=file]").send_keys(str(path))
+        eve.activate_control("Show the differences")
+
+    _, eve = windows
+    header = ["ID", "Name", "Value", "Valid until", "Redemption cap"]
+    row = [Styled(42, "0000"), "Fig", Formula("=1+1.5", 2.5), Styled(date(2090, 3, 1), "d.m.yy"), 800]
+    (path := chain.directory / "flyer.xlsx").write_bytes(write_workbook({"March": [header, row], "April": [header]}))
+    eve.open_page(paths.FLYER)
+    upload_workbook()
+    assert "each have a table" in eve.read_text("#errors")
+    eve.fill_fields(sheet="march")
+    upload_workbook()
+    assert "0042 name Fig, value 2.5, end 2090-03-02T00:00:00Z" in eve.read_text("#preview")
+    eve.submit_form("Apply the flyer")
+    assert "800 redemptions" in eve.read_text("#catalogue")
+    assert [each.user for each in chain.admin.get_changes(id="0042")] == ["eve"]
+
+
+def test_recall_page_follows_the_stores_by_itself(chain, windows):
+    eda, _ = windows
+    with chain.open_store("001", is_sealing=False) as store:
+        eda.open_page(paths.OFFERS)
+        eda.submit_form("Pause bread")
+        assert "offer bread paused" in eda.read_text("#applied")
+        wait_for_sync(store, lambda _: chain.admin.get_store("001").has_current_catalogue)
+        wait_until(lambda: "1 of 3 stores" in eda.read_text("#applied"))
+    assert "Not yet: 002, 003." in eda.read_text("#applied")
+    eda.activate_control("List these 2 stores")
+    assert [each.text for each in eda.list_elements("#store-list .key")] == ["002", "003"]
+    eda.focus_control("a", "003")
+    chain.run_command("stores", "exclude", "003")
+    eda.browser.execute_async_script("refreshPage().then(arguments[0])")
+    assert "excluded" in eda.read_text("#store-list") and eda.browser.switch_to.active_element.text == "003"
+    eda.fill_fields(search="CITY")
+    eda.press_keys(Keys.ENTER)
+    assert eda.read_text("#store-list").startswith("Store 002")
+
+
 @pytest.mark.parametrize("width", [320, 1280])
 def test_pages_fit_the_window(windows, width):
     eda, _ = windows
     metrics = {"width": width, "height": 700, "deviceScaleFactor": 1, "mobile": False}
     eda.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
-    for path in (paths.OFFERS, f"{paths.OFFER}?offer_id=apple", paths.FLYER, paths.CHANGES, paths.SIGN_IN):
+    page_paths = paths.OFFERS, f"{paths.OFFER}?offer_id=apple", paths.FLYER, paths.CAMPAIGN, paths.CHANGES
+    for path in (*page_paths, paths.SIGN_IN, DASHBOARD_STORES_PATH):
         eda.open_page(path)
         assert eda.browser.execute_script("return document.documentElement.scrollWidth") <= width, path
+    assert "never connected" in eda.read_text("#store-list")
+
+
+def test_campaign_and_user_forms_survive_a_leader_change_and_a_lost_quorum(chain, windows):
+    eda, eve = windows
+    leader = chain.cluster.find_leader()
+    with open_browser(chain.directory) as browser:
+        ada = Window(browser, chain)
+        ada.sign_in("ada", create_user(chain, "ada", "admin"))
+        eda.replica_index, eve.replica_index = (index for index in range(3) if index != leader)
+        ada.replica_index = eda.replica_index
+        for window, end in ((eda, "2090-01-31"), (eve, "2091-01-31")):
+            window.open_page(paths.OFFERS)
+            window.activate_control("Change the dates")
+            window.fill_fields(end=end)
+        ada.open_page(paths.OFFERS)
+        ada.activate_control("Users")
+        ada.fill_fields(name=MARKUP, role="editor")
+        chain.cluster.kill_replica(leader)
+        eda.submit_form("Save")
+        assert "until 2090-02-01 00:00 UTC" in eda.read_text("#campaign")
+        eve.submit_form("Save")
+        assert "Changed meanwhile to: 2090-02-01 00:00 UTC" in eve.read_text("#campaign")
+
+        chain.cluster.kill_replica(eve.replica_index)
+        for path in (DASHBOARD_STORES_PATH, paths.CHANGES, paths.CAMPAIGN):
+            wait_until(lambda path=path: eda.open_page(path) or "no quorum" in eda.read_text("#quorum"))
+            assert not eda.list_elements("#error")
+        eda.fill_fields(end="2092-01-31")
+        for window, label in ((eda, "Save"), (ada, "Add the user")):
+            window.activate_control(label)
+            assert "nothing was changed, because this replica has no quorum" in window.read_text("#error")
+        chain.cluster.start_replica(leader)
+        chain.cluster.start_replica(eve.replica_index)
+        chain.cluster.wait_until_ready()
+        eve.submit_form("Save")
+        eda.submit_form("Submit again")
+        assert "Changed meanwhile to: 2091-02-01 00:00 UTC" in eda.read_text("#campaign")
+        assert [each.user for each in chain.admin.get_changes(action="set_campaign")] == ["eda", "eve"]
+
+        ada.submit_form("Submit again")
+        token = ada.browser.switch_to.active_element.get_attribute("value")
+        ada.browser.refresh()
+        wait_until(lambda: "Submit again" not in ada.read_text() or ada.activate_control("Submit again"))
+        assert ada.list_elements("[name=token]")[0].get_attribute("value") == token and not ada.list_elements("img")
+        client = FormClient(chain, leader).start_session(MARKUP, token)
+        ada.activate_control(f"Remove {MARKUP}")
+        ada.submit_form("Remove the user")
+        assert f"Removed {MARKUP}" in ada.read_text("#removed") and client.get(paths.OFFERS).status == 303
+        assert [each.action for each in chain.admin.get_changes(id=MARKUP)] == ["add_user", "remove_user"]
 
 
 def test_edits_survive_a_conflict_a_leader_change_and_a_lost_quorum(chain, windows):

@@ -10,14 +10,16 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.coordinator.console import forms, paths
+from fedbandit.coordinator.console.offer_texts import describe_scope, format_date, format_exact_duration
 from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
+from fedbandit.coordinator.operator_changes.offer_import import describe_offer
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.server.http import HttpRequest
+from fedbandit.spreadsheets.readers import parse_offer_cells
 from tests.admin.test_report_process import find_reporter, run_chain_with_reporters
-from tests.console.harness import FormClient, create_user
-
-MULTIPART_TYPE = "multipart/form-data; boundary=----boundary"
+from tests.console.harness import MULTIPART_TYPE, FormClient, create_user, encode_multipart, read_form, upload_file
+from tests.spreadsheets.workbooks import Styled, write_workbook
 
 
 @pytest.fixture(scope="module")
@@ -28,28 +30,12 @@ def chain(tmp_path_factory):
         yield chain
 
 
-def encode_multipart(fields, file_name=None, content=b""):
-    parts = [(f'name="{name}"', value.encode()) for name, value in fields.items()]
-    parts += [(f'name="file"; filename="{file_name}"', content)] * (file_name is not None)
-    template = b"------boundary\r\nContent-Disposition: form-data; %b\r\n\r\n%b\r\n"
-    return b"".join(template % (head.encode(), body) for head, body in parts) + b"------boundary--\r\n"
-
-
-def read_form(page, action):
-    """Return the values of the hidden and text fields."""
-    text = re.search(f'<form[^>]* action="{action}".*?</form>', page.text, re.DOTALL)[0]
-    return {
-        name: html.unescape(value) for name, value in re.findall(r'<input [^>]*?name="(\w+)" value="([^"]*)"', text)
-    }
-
-
 def open_offer(chain, offer_id=""):
     return read_form(chain.client.get(f"{paths.OFFER}?offer_id={offer_id}"), paths.OFFER)
 
 
 def upload_flyer(chain, content, **fields):
-    body = encode_multipart({"csrf_token": chain.client.get_csrf_token()} | fields, "März.csv", content)
-    return chain.client.send("POST", paths.FLYER, body, {"Content-Type": MULTIPART_TYPE})
+    return upload_file(chain.client, content, **fields)
 
 
 def find_offer(chain, offer_id):
@@ -84,7 +70,7 @@ def test_form_sets_a_payload_and_a_local_date(chain):
     fields = {"offer_id": "local", "name": "L", "value": "1", "payload": " a\r\nb", "end": "2090-07-01"}
     page = chain.client.post(paths.OFFER, open_offer(chain) | fields | {"time_zone": "local"})
     text = chain.client.get(page.headers["location"]).text
-    assert "local_end_s 2090-07-02T00:00:00 local" in text and "until 2090-07-02T00:00:00 local" in text
+    assert "local_end_s 2090-07-02T00:00:00 local" in text and "until 2090-07-02 00:00 local" in text
     assert find_offer(chain, "local").payload == " a\nb"
 
 
@@ -148,7 +134,7 @@ def test_repeated_pause_reports_that_the_offer_was_resumed_since(chain):
     assert "The change is applied" in submit_pause()
     chain.run_command("offers", "resume", "resumed")
     text = submit_pause()
-    assert "The change is applied" not in text and "offer resumed: is_paused true -&gt; false" in text
+    assert "The change is applied" not in text and "offer resumed resumed" in text
 
 
 def test_flyer_shows_every_error_and_warning(chain):
@@ -177,6 +163,80 @@ def test_large_flyer_applies_unless_one_of_its_offers_has_changed_since_the_prev
     assert "Page 2 of 20" in chain.client.get(f"{paths.OFFERS}?search=FLYER&page=2").text
     forged = fields | {"change": '{"type": "remove_user", "name": "eda"}'}
     assert chain.client.post(paths.FLYER_APPLY, forged).status == 400
+
+
+def test_caps_are_set_shown_and_removed(chain):
+    fields = {"offer_id": "capped", "name": "Capped", "value": "1", "print_cap": "12,000", "redemption_cap": "1"}
+    text = chain.client.get(chain.client.post(paths.OFFER, open_offer(chain) | fields).headers["location"]).text
+    assert "print_cap 12000, redemption_cap 1" in text
+    text = chain.client.get(f"{paths.OFFERS}?search=capped").text
+    assert "<div>12,000 prints</div><div>1 redemption</div>" in text
+    assert "must be from 1 to" in chain.client.post(paths.OFFER, open_offer(chain, "capped") | {"print_cap": "0"}).text
+    preview = upload_flyer(chain, write_workbook([["offer_id", "Print cap"], ["capped", Styled(15_000, "#,##0")]]))
+    assert "print_cap 12000 -&gt; 15000" in preview.text
+    assert chain.client.post(paths.OFFER, open_offer(chain, "capped") | {"print_cap": ""}).status == 303
+    assert (find_offer(chain, "capped").print_cap, find_offer(chain, "capped").redemption_cap) == (None, 1)
+
+
+def test_form_has_every_column_of_a_flyer(chain):
+    assert {name for name in open_offer(chain) if name.startswith("shown_")} == {
+        f"shown_{name}" for name in describe_offer(Offer(""))
+    }
+
+
+@given(time_s=st.integers(10**8, 10**10), duration_s=st.integers(0, 180 * 86_400), is_local=st.booleans())
+def test_shown_dates_and_durations_are_read_back(time_s, duration_s, is_local):
+    times_s = (None, time_s) if is_local else (time_s, None)
+    cells = {"end": format_date(*times_s), "outcome_window_s": format_exact_duration(duration_s)}
+    offer = parse_offer_cells({"offer_id": "a", "name": "A", "value": "1"} | cells)
+    assert (offer.end_s, offer.local_end_s, offer.outcome_window_s) == (*times_s, duration_s)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({}, ""),
+        ({"segments": ("city", "rural")}, "segments city, rural"),
+        (
+            {"tags": ("a", "b"), "store_ids": ("7",), "segments": ("c",)},
+            "stores tagged a or b and store 7, within segment c",
+        ),
+        ({"store_ids": ("x",) * 1_021}, f"stores {'x, ' * 19}x and 1,001 more"),
+    ],
+)
+def test_limited_offer_says_where_it_is_served(fields, expected):
+    assert describe_scope(Offer("a", **fields)) == expected
+
+
+def test_list_keeps_its_filters_after_a_pause(chain):
+    def list_offer_ids(query):
+        return re.findall(r'aria-label="Edit ([^"]*)"', chain.client.get(f"{paths.OFFERS}?{query}").text)
+
+    offers = [Offer(f"list-{index}", name="GRÜNER Tee", segments=("rural",) * (index == 7)) for index in range(150)]
+    chain.admin.submit_change(UpsertOffers(tuple(offers)))
+    assert list_offer_ids("search=tee+gr%C3%BCner+Rural") == ["list-7"]
+    assert list_offer_ids("search=list-&page=9") == [each.offer_id for each in offers[100:]]
+    fields = read_form(chain.client.get(f"{paths.OFFERS}?search=list-&page=2"), paths.OFFER_STATE)
+    location = chain.client.post(paths.OFFER_STATE, fields | {"pause": "list-120"}).headers["location"]
+    assert list_offer_ids(location.partition("?")[2]) == [each.offer_id for each in offers[100:]]
+    assert list_offer_ids("search=list-&state=paused") == ["list-120"]
+
+
+def test_workbook_is_previewed_and_its_errors_name_the_fields_of_the_form(chain):
+    header = ["offer_id", "name", "value", "end"]
+    content = write_workbook(
+        {"A": [header, [Styled(7, "000"), "Bond", 1.234, "2020-01-01"]], "B": [header, ["b", "B", "1.234"]]}
+    )
+    assert "name one with \u201cSheet\u201d" in upload_flyer(chain, content).text
+    assert (
+        "row 2: value &#39;1.234&#39; is ambiguous; choose \u201cDecimal mark"
+        in upload_flyer(chain, content, sheet="B").text
+    )
+    page = upload_flyer(chain, content, sheet="A")
+    assert "outside the campaign: 1, such as &#39;007&#39;" in page.text
+    assert "without a time zone: 3" in upload_flyer(chain, content, sheet="A", time_zone="local").text
+    assert chain.client.post(paths.FLYER_APPLY, read_form(page, paths.FLYER_APPLY)).status == 303
+    assert find_offer(chain, "007").value == 1.234
 
 
 def parse_body(body, content_type):

@@ -240,7 +240,7 @@ def test_typed_cells_equal_their_csv_text(value, number, day):
 )
 def test_damaged_workbook_is_read_or_refused(data, part):
     def damage(content):
-        start = data.draw(st.integers(4, len(content)))
+        start = 4 + data.draw(st.integers(0, 10_000)) % len(content)  # The length depends on the time.
         inserted = data.draw(st.binary(max_size=3) | st.text("0123456789e-.", max_size=5).map(str.encode))
         return content[:start] + inserted + content[start + data.draw(st.integers(0, 4)) :]
 

@@ -15,7 +15,7 @@ from fedbandit.coordinator.admin.offer_reports import (
     list_offer_states,
 )
 from fedbandit.coordinator.admin.rankings import Rankings, ReportSource, build_rankings, capture_source, estimate_gain
-from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
+from fedbandit.coordinator.admin.store_reports import build_chain_status
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
@@ -44,25 +44,6 @@ async def get_overview(context: ReportContext, request: HttpRequest) -> Response
         "dates": query,
     }
     return render_page("overview.html", **(describe_visit(context, request) | values))
-
-
-@register_report()
-async def get_stores(context: ReportContext, request: HttpRequest) -> Response:
-    query, state = handlers.parse_query(request, schema.StoresQuery), context.state
-    if query.store_id and query.store_id not in state.accounts:
-        query = replace(query, store_id=query.store_id.strip())
-    handlers.check_key(state.accounts, "store_id", query.store_id)
-    records = []
-    async for batch in iterate_store_records(state, query):
-        records += batch
-        if len(records) > MAX_ROW_COUNT:
-            break
-    values: dict[str, Any] = {
-        "query": query,
-        "records": records[:MAX_ROW_COUNT],
-        "is_truncated": len(records) > MAX_ROW_COUNT,
-    }
-    return render_page("stores.html", time_s=state.time_ms / 1000, **(describe_visit(context, request) | values))
 
 
 async def refuse_unknown_page(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -124,6 +105,7 @@ def _describe_results(source: ReportSource, query: schema.ResultsQuery, totals: 
         "leaders": [(*item, _find_leader(rankings, index)) for index, item in enumerate(store_counts.items())],
         "served_names": {each for each, row in zip(store_counts, shares, strict=True) if row[rankings.is_ranked].any()},
         "estimates": estimates,
+        "listed_offers": {} if query.selects_periods else {each.offer_id: each for each in source.catalogue.offers},
         "is_truncated": len(estimates) == MAX_ROW_COUNT < len(rankings.is_ranked),
         "axis_limit": max(
             ((item.expected_value or 0) * (item.rate_upper or 0) / item.rate for item in estimates if item.rate),

@@ -32,7 +32,7 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
         "new token unused": record.has_previous_token,
         "never connected": record.token_hash is not None and record.last_contact_s is None,
         "silent": record.is_silent and record.last_contact_s is not None,
-        "out of budget": record.is_out_of_budget,
+        _describe_exhaustion(record): record.is_out_of_budget,
     }
     budget, own_budget = _format_limits(record.period_limit, record.renew_every_days), "not reported"
     if record.own_period_limit is not None:
@@ -52,6 +52,16 @@ def describe_store(record: StoreRecord, time_s: float) -> dict[str, object]:
         "own budget": "same" if own_budget == budget else own_budget,
         "state": ", ".join(name for name, is_set in flags.items() if is_set) or "active",
     }
+
+
+def _describe_exhaustion(record: StoreRecord) -> str:
+    """A replica of an earlier release sends no cause."""
+    count, limit = record.period_increment_count, record.max_increment_count
+    return {
+        "increment-limit": f"out of budget (it has sent {count:,} of its {limit:,} increments)",
+        "keyless-budget": "out of budget (its privacy budget is spent)",
+        "reported": "out of budget (the store reports that its own limit is reached)",
+    }.get(record.exhaustion_cause or "", "out of budget")
 
 
 def describe_missing_estimate(estimate: OfferEstimate) -> str:

@@ -71,7 +71,7 @@ def guard_page(handler: RouteHandler, permission: Permission) -> Route[Coordinat
             await _confirm_state(coordinator, PAGE_QUORUM_TIMEOUT_S)
             request, has_session = _resolve_session(coordinator, request)
             check_permission(find_principal(coordinator.state, request.token_hash), permission)
-            if permission is Permission.EDIT and not has_session:
+            if permission in (Permission.EDIT, Permission.ADMINISTER) and not has_session:
                 return _redirect_to_sign_in(request)
             return await handler(coordinator, request)
         except (RefusedError, InputError, ProtocolError) as error:

@@ -25,6 +25,7 @@ from fedbandit.coordinator.restore.settings_file import encode_settings
 from fedbandit.coordinator.results.tables import CHAIN
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.time_correction import check_clock_agrees
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
@@ -99,10 +100,12 @@ async def get_audit_trail(context: ReportContext, request: HttpRequest) -> Respo
 
 
 async def get_users(coordinator: Coordinator, request: HttpRequest) -> Response:
-    records = sorted(coordinator.state.users.items())
-    return build_json_response(
-        [schema.UserSummary(name, each.user.role, each.time_ms / 1000) for name, each in records if each.user.role]
-    )
+    return build_json_response(list_users(coordinator.state))
+
+
+def list_users(state: CoordinatorState) -> list[schema.UserSummary]:
+    records = sorted(state.users.items())
+    return [schema.UserSummary(name, each.user.role, each.time_ms / 1000) for name, each in records if each.user.role]
 
 
 async def get_backup(coordinator: Coordinator, request: HttpRequest) -> Response:

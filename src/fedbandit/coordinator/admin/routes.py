@@ -9,7 +9,17 @@ from fedbandit.coordinator.admin.guards import FormHandler, guard_api, guard_for
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
 from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry
-from fedbandit.coordinator.console import audit_page, flyer, offer_form, offer_list, paths, sign_in
+from fedbandit.coordinator.console import (
+    audit_page,
+    campaign_form,
+    flyer,
+    offer_form,
+    offer_list,
+    paths,
+    sign_in,
+    store_list,
+    user_list,
+)
 from fedbandit.coordinator.console.rendering import HTML_TYPE
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReply
 from fedbandit.coordinator.reporting.dispatch import RouteHandler
@@ -156,13 +166,15 @@ _PAGES: dict[str, tuple[Permission, RouteHandler]] = {
     paths.SIGN_IN: (Permission.PUBLIC, sign_in.get_form),
     f"{schema.DASHBOARD_PATH}/*": (Permission.DASHBOARD, dashboard.refuse_unknown_page),
     schema.DASHBOARD_PATH: (Permission.DASHBOARD, dashboard.get_overview),
-    schema.DASHBOARD_STORES_PATH: (Permission.DASHBOARD, dashboard.get_stores),
+    schema.DASHBOARD_STORES_PATH: (Permission.DASHBOARD, store_list.get_stores),
     schema.DASHBOARD_STORES_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_stores),
     schema.DASHBOARD_ESTIMATES_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_estimates),
     schema.DASHBOARD_GAINS_EXPORT_PATH: (Permission.DASHBOARD, handlers.get_gains),
     paths.OFFERS: (Permission.READ, offer_list.get_offers),
     paths.OFFER: (Permission.EDIT, offer_form.get_form),
     paths.FLYER: (Permission.EDIT, flyer.get_form),
+    paths.CAMPAIGN: (Permission.EDIT, campaign_form.get_form),
+    paths.USERS: (Permission.ADMINISTER, user_list.get_users),
     paths.CHANGES: (Permission.READ, audit_page.get_changes),
     paths.CHANGES_EXPORT: (Permission.READ, handlers.get_audit_trail),
 }
@@ -174,6 +186,9 @@ _FORMS: dict[str, tuple[Permission, FormHandler]] = {
     paths.OFFER_STATE: (Permission.EDIT, offer_list.change_offer_state),
     paths.FLYER: (Permission.EDIT, flyer.preview_flyer),
     paths.FLYER_APPLY: (Permission.EDIT, flyer.apply_flyer),
+    paths.CAMPAIGN: (Permission.EDIT, campaign_form.save_campaign),
+    paths.USERS: (Permission.ADMINISTER, user_list.add_user),
+    paths.USER_REMOVAL: (Permission.ADMINISTER, user_list.remove_user),
 }
 
 PERMISSIONS = {

@@ -42,6 +42,8 @@ Condition = Literal[
     "missing-increments",
 ]
 """A revoked store is only in the last."""
+ExhaustionCause = Literal["increment-limit", "keyless-budget", "reported"]
+"""The last is a store that reports its own budget as spent, although the coordinator's ledger has some left."""
 EstimatorState = Literal["running", "stale", "failing"]
 
 
@@ -152,6 +154,7 @@ class StoreRecord(Body, frozen=True):
     time_zone: str = ""
     tags: str = ""
     """Separated by `|`, as in stores.csv."""
+    exhaustion_cause: ExhaustionCause | None = None
 
 
 class OfferTotals(Body, frozen=True):
@@ -245,6 +248,8 @@ class StoresQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     outdated: bool = False
     """Stands for the condition `outdated`."""
     condition: Condition | None = None
+    search: Annotated[str, Meta(max_length=200)] = ""
+    """Words that a store's ID, segment or tags contain, in any case."""
 
 
 class ResultsQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

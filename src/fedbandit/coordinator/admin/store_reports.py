@@ -18,6 +18,7 @@ from fedbandit.coordinator.admin.schema import (
     ChainStatus,
     Condition,
     EstimatorState,
+    ExhaustionCause,
     StoreRecord,
     StoresQuery,
     StoreSummary,
@@ -50,6 +51,16 @@ def _is_out_of_budget(state: CoordinatorState, account: Account) -> bool:
     return state.compute_left_fraction(account) < BUDGET_LEFT_LIMITS[SPENT_RANGE]
 
 
+def _find_exhaustion_cause(state: CoordinatorState, account: Account) -> ExhaustionCause | None:
+    if account.token_hash is None or not _is_out_of_budget(state, account):
+        return None
+    ledger, min_fraction = state.build_ledger(account), BUDGET_LEFT_LIMITS[SPENT_RANGE]
+    if 1 - ledger.period_increment_count / ledger.max_increment_count < min_fraction:
+        return "increment-limit"
+    left_fraction = account.compute_left_fraction(ledger.period_index, state.get_own_budget(account.store_id))
+    return "keyless-budget" if left_fraction < min_fraction else "reported"
+
+
 def _has_other_budget(state: CoordinatorState, account: Account) -> bool:
     own = state.get_own_budget(account.store_id)
     return own is not None and (own.period_limit != account.period_limit or own.renewal_ms != account.renewal_ms)
@@ -59,7 +70,7 @@ def _convert_to_days(duration_ms: int | None) -> float | None:
     return None if duration_ms is None else duration_ms / 1000 / DAY_S
 
 
-def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:
+def build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:
     contact, ledger = state.contacts.get(account.store_id), state.build_ledger(account)
     own_budget = state.get_own_budget(account.store_id)
     return StoreRecord(
@@ -93,6 +104,7 @@ def _build_store_record(state: CoordinatorState, account: Account) -> StoreRecor
         keyless_spent_fraction=account.compute_spent_fraction(ledger.period_index, own_budget),
         time_zone=account.profile.time_zone if account.profile else "",
         tags=format_identifiers(account.profile.tags) if account.profile else "",
+        exhaustion_cause=_find_exhaustion_cause(state, account),
     )
 
 
@@ -101,15 +113,37 @@ async def iterate_store_records(state: CoordinatorState, query: StoresQuery) -> 
         state = _capture_state(state)
     else:
         state = replace(state, accounts={query.store_id: state.accounts[query.store_id]})
+    async for accounts in _iterate_matches(state, "outdated" if query.outdated else query.condition, query.search):
+        yield [build_store_record(state, account) for account in accounts]
+
+
+async def select_accounts(state: CoordinatorState, condition: Condition | None, search: str = "") -> list[Account]:
+    """Return them in the order of enrolment, after a store whose ID is `search`."""
+    accounts: list[Account] = []
+    async for batch in _iterate_matches(_capture_state(state), condition, search):
+        accounts += batch
+    if key := search.strip().casefold():
+        accounts.sort(key=lambda account: account.store_id.casefold() != key)
+    return accounts
+
+
+async def _iterate_matches(
+    state: CoordinatorState, condition: Condition | None, search: str
+) -> AsyncIterator[list[Account]]:
+    """A store matches if its ID, its segment or its tags contain each word of `search`, in any case."""
+    words = sorted(set(search.casefold().split()))
     async for accounts in _iterate_accounts(state):
-        if condition := "outdated" if query.outdated else query.condition:
-            accounts = _filter_accounts(state, accounts, condition)
-        yield [_build_store_record(state, account) for account in accounts]
+        if words:
+            matches = list(zip(accounts, map(_join_search_texts, accounts), strict=True))
+            for word in words:
+                matches = [match for match in matches if word in match[1]]
+            accounts = [account for account, _ in matches]
+        yield _filter_accounts(state, accounts, condition) if condition else accounts
 
 
-async def count_stores(state: CoordinatorState, condition: Condition) -> int:
-    state = _capture_state(state)
-    return sum([len(_filter_accounts(state, accounts, condition)) async for accounts in _iterate_accounts(state)])
+def _join_search_texts(account: Account) -> str:
+    tags = " ".join(account.profile.tags) if account.profile else ""
+    return f"{account.store_id} {account.segment} {tags}".casefold()
 
 
 def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition: Condition) -> list[Account]:

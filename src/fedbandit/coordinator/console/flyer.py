@@ -10,9 +10,10 @@ from typing import Any
 import msgspec
 
 from fedbandit.coordinator.console.flyer_process import FlyerJob, ParsedFlyer, parse_flyer
+from fedbandit.coordinator.console.flyer_warnings import list_warnings
 from fedbandit.coordinator.console.forms import Form, parse_form
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
-from fedbandit.coordinator.console.submissions import build_basis_fields, submit_form
+from fedbandit.coordinator.console.submissions import build_basis_fields, redirect_to_offers, submit_form
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
@@ -21,7 +22,6 @@ from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError, ProtocolError
-from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import HttpRequest, Response
 from fedbandit.spreadsheets.table import UploadedFile
 
@@ -35,9 +35,7 @@ _CHOICES = {
 }
 """The label of each value. The first is the default."""
 _OPTION = re.compile(r"(pass )?--(encoding|decimal-mark|date-order|sheet)\b")
-_CONFLICT = Refusal(
-    RefusalCode.CONFLICT, "nothing was changed, because offers have changed since the preview; upload the flyer again"
-)
+_CONFLICT_MESSAGE = "nothing was changed, because offers have changed since the preview; upload the flyer again"
 
 
 async def get_form(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -64,7 +62,8 @@ async def _build_preview(context: ReportContext, request: HttpRequest) -> Respon
             context, request, form.fields, 400, errors=str(error).splitlines(), warnings=flyer.warnings
         )
     fields = build_basis_fields(position) | {"change": msgspec.json.encode(flyer.change).decode()}
-    values = {"differences": flyer.differences, "summary": summary, "basis": fields, "warnings": flyer.warnings}
+    warnings = flyer.warnings + list_warnings(context.state, flyer.change)
+    values = {"differences": flyer.differences, "summary": summary, "basis": fields, "warnings": warnings}
     return _render_flyer(context, request, form.fields, 200, **values)
 
 
@@ -75,10 +74,7 @@ async def apply_flyer(coordinator: Coordinator, request: HttpRequest, form: Form
         except (msgspec.DecodeError, RecursionError) as error:
             raise ProtocolError(f"invalid form: {error}") from error
 
-    try:
-        return await submit_form(coordinator, request, form, decode_change)
-    except RefusedError as error:
-        raise RefusedError(_CONFLICT) if error.refusal.code is RefusalCode.CONFLICT else error from None
+    return redirect_to_offers(await submit_form(coordinator, request, form, decode_change, _CONFLICT_MESSAGE))
 
 
 def _build_job(form: Form, catalogue: Catalogue) -> FlyerJob:

@@ -1,40 +1,39 @@
 """The page of the catalogue, and its buttons: pause, resume and retire."""
 
-from typing import Annotated
+from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import Meta
 
 from fedbandit.coordinator.admin.formatting import get_offer_state
 from fedbandit.coordinator.admin.handlers import parse_query
-from fedbandit.coordinator.admin.store_reports import count_stores
 from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry, convert_entry, select_entries
 from fedbandit.coordinator.audit.trail import AuditTrail
 from fedbandit.coordinator.console.forms import Form
+from fedbandit.coordinator.console.paging import PageNumber, select_page
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
-from fedbandit.coordinator.console.submissions import build_basis_fields, submit_form
+from fedbandit.coordinator.console.store_list import measure_delivery
+from fedbandit.coordinator.console.submissions import build_basis_fields, redirect_to_offers, submit_form
 from fedbandit.coordinator.operator_changes.changes import Change, RetireOffers, UpdateOffers
-from fedbandit.coordinator.operator_changes.offer_import import describe_offer
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.service import Coordinator
-from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError, ProtocolError
-from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.protocol.limits import MAX_NAME_LENGTH
 from fedbandit.server.http import HttpRequest, Response
 
-OFFERS_PER_PAGE = 100
 MAX_SHOWN_DIFFERENCE_COUNT = 10
 
-_CONFLICT = Refusal(
-    RefusalCode.CONFLICT,
-    "nothing was changed, because the offer may have changed since the page was shown; open it again",
-)
+_CONFLICT_MESSAGE = "nothing was changed, because the offer may have changed since the page was shown; open it again"
+
+OfferState = Literal["active", "paused", "scheduled", "ended", "outside-campaign"]
 
 
 class OffersQuery(msgspec.Struct, frozen=True):
-    search: str = ""
-    page: Annotated[int, Meta(ge=1, le=1_000_000)] = 1
+    search: Annotated[str, Meta(max_length=MAX_NAME_LENGTH)] = ""
+    state: OfferState | Literal[""] = ""
+    page: PageNumber = 1
     applied: str = ""
     """The command ID of the change that led here."""
 
@@ -42,53 +41,56 @@ class OffersQuery(msgspec.Struct, frozen=True):
 @register_report()
 async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
     query, state = parse_query(request, OffersQuery), context.state
-    entry = outdated_count = None
+    entry = delivery = None
     if query.applied in state.change_receipts:
         entry = next((each for each in reversed(state.audit_trail) if each.command_id == query.applied), None)
-        outdated_count = await count_stores(state, "outdated")
+        delivery = await measure_delivery(state)
     shown_entry = entry and convert_entry(entry, max_count=MAX_SHOWN_DIFFERENCE_COUNT)
     later_entries = await _list_later_entries(state.audit_trail, shown_entry) if shown_entry else []
-    state, text, start = context.state, query.search.strip().casefold(), (query.page - 1) * OFFERS_PER_PAGE
+    state = context.state
     catalogue, time_s = state.catalogue, state.time_ms / 1000
-    offers = [each for each in catalogue.offers if text in each.offer_id.casefold() or text in each.name.casefold()]
     return render_page(
         "offers.html",
-        query=query,
-        rows=[(each, get_offer_state(each, catalogue, time_s)) for each in offers[start : start + OFFERS_PER_PAGE]],
-        describe_period=_describe_period,
-        describe_scope=_describe_scope,
-        offer_count=len(offers),
-        page_count=-(-len(offers) // OFFERS_PER_PAGE),
+        filters={name: text for name in ("search", "state") if (text := getattr(query, name))},
+        page=select_page(_select_offers(catalogue, time_s, query), query.page),
+        catalogue=catalogue,
+        time_s=time_s,
+        state_names=get_args(OfferState),
         entry=shown_entry,
         later_entries=later_entries,
         difference_count=entry and entry.difference_count,
-        outdated_count=outdated_count,
+        delivery=delivery,
         basis=build_basis_fields(state.change_position),
         **describe_visit(context, request),
     )
 
 
 async def _list_later_entries(trail: AuditTrail, entry: ChangeEntry) -> list[ChangeEntry]:
-    """Return the last change since `entry` of each of its offers. A repeated submission leads to an old entry."""
+    """Return the last change since `entry` of each of its offers, or of its campaign.
+
+    A repeated submission leads to an old entry.
+    """
     return [
         convert_entry(each, difference.id)
         for difference in entry.differences
-        if difference.kind == "offer"
-        for each in await select_entries(trail, AuditQuery(id=difference.id, limit=1))
+        if difference.kind in ("offer", "campaign")
+        for each in await select_entries(
+            trail, AuditQuery(id=difference.id, action=None if difference.id else entry.action, limit=1)
+        )
         if each.key > (entry.epoch, entry.number)
     ]
 
 
-def _describe_period(offer: Offer) -> str:
-    cells = describe_offer(offer)
-    return " ".join(f"{word} {cells[name]}" for name, word in (("start", "from"), ("end", "until")) if cells[name])
+def _select_offers(catalogue: Catalogue, time_s: float, query: OffersQuery) -> list[Offer]:
+    """An offer matches if its texts contain every word of the search, in any case."""
+    words = query.search.casefold().split()
 
+    def is_match(offer: Offer) -> bool:
+        text = " ".join((offer.offer_id, offer.name, *offer.segments, *offer.tags)).casefold()
+        return all(word in text for word in words)
 
-def _describe_scope(offer: Offer) -> str:
-    cells = describe_offer(offer)
-    return (
-        "; ".join(f"{name} {cells[name]}" for name in ("segments", "tags", "store_ids") if cells[name]) or "all stores"
-    )
+    offers = filter(is_match, catalogue.offers) if words else catalogue.offers
+    return [each for each in offers if not query.state or get_offer_state(each, catalogue, time_s) == query.state]
 
 
 async def change_offer_state(coordinator: Coordinator, request: HttpRequest, form: Form) -> Response:
@@ -104,7 +106,5 @@ async def change_offer_state(coordinator: Coordinator, request: HttpRequest, for
             return UpdateOffers((fields[action],), is_paused=action == "pause")
         raise ProtocolError("invalid form: expected one of the fields pause, resume and retire")
 
-    try:
-        return await submit_form(coordinator, request, form, build_change)
-    except RefusedError as error:
-        raise RefusedError(_CONFLICT) if error.refusal.code is RefusalCode.CONFLICT else error from None
+    command_id = await submit_form(coordinator, request, form, build_change, _CONFLICT_MESSAGE)
+    return redirect_to_offers(command_id, form.fields.get("list_query", ""))

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.admin import formatting, schema
 from fedbandit.coordinator.audit import reports as audit
-from fedbandit.coordinator.console import paths
+from fedbandit.coordinator.console import change_texts, offer_texts, paths
 from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie, hash_cookie
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.users.access import Permission, Principal, find_principal
@@ -45,10 +45,16 @@ class Visitor(NamedTuple):
     def may_edit(self) -> bool:
         return self.has_session and self.principal is not None and self.principal.has_permission(Permission.EDIT)
 
+    @property
+    def may_administer(self) -> bool:
+        return self.has_session and self.principal is not None and self.principal.has_permission(Permission.ADMINISTER)
 
-_ENVIRONMENT.filters["describe_difference"] = audit.describe_difference
+
+_ENVIRONMENT.filters["describe_difference"] = change_texts.describe_difference
+_ENVIRONMENT.filters["describe_action"] = change_texts.describe_action
 _ENVIRONMENT.globals.update(
     audit=audit,
+    current_path="",
     dates=schema.DashboardQuery(),
     formatting=formatting,
     is_refreshed=True,
@@ -56,6 +62,7 @@ _ENVIRONMENT.globals.update(
     replica=None,
     schema=schema,
     script=_SCRIPT,
+    texts=offer_texts,
     visitor=Visitor(),
 )
 
@@ -65,7 +72,8 @@ def describe_visit(context: ReportContext, request: HttpRequest) -> dict[str, An
     state, cookie = context.state, get_cookie(request)
     has_session = find_session_principal(state, hash_cookie(request)) is not None
     visitor = Visitor(find_principal(state, request.token_hash), has_session, cookie and compute_csrf_token(cookie))
-    return {"visitor": visitor, "replica": context.build_status(), "is_refreshed": request.method == "GET"}
+    values = {"visitor": visitor, "replica": context.build_status(), "current_path": request.path}
+    return values | {"is_refreshed": request.method == "GET"}
 
 
 def render_page(template_name: str, *headers: tuple[str, str], status: int = 200, **values: Any) -> Response:

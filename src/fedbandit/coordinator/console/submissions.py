@@ -5,9 +5,10 @@ applies once, on any replica, and a form that is edited and submitted again is a
 """
 
 import hashlib
+import re
 import secrets
 from collections.abc import Callable
-from urllib.parse import urlencode
+from urllib.parse import parse_qsl, urlencode
 
 import msgspec
 
@@ -18,9 +19,23 @@ from fedbandit.coordinator.console.rendering import build_redirect
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, UpdateOffers, is_recall
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
-from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.errors import InputError, ProtocolError
 from fedbandit.protocol.limits import Count
+from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import HttpRequest, Response
+
+MAX_LIST_QUERY_LENGTH = 4_000
+
+_DATE_ORDER_ADVICE = re.compile(r" \(--date-order \w+\)")
+"""These forms have no such option."""
+
+
+class RejectedFormError(RefusedError):
+    """Nothing was changed, and the user can correct the form."""
+
+    @property
+    def status(self) -> int:
+        return self.refusal.code.http_status
 
 
 class Basis(msgspec.Struct, frozen=True):
@@ -36,9 +51,13 @@ def build_basis_fields(position: ChangePosition) -> dict[str, object]:
 
 
 async def submit_form(
-    coordinator: Coordinator, request: HttpRequest, form: Form, build_change: Callable[[], Change]
-) -> Response:
-    """Redirect to the result. Raises `InputError`, or `RefusedError` with `CONFLICT` if the page was out of date.
+    coordinator: Coordinator,
+    request: HttpRequest,
+    form: Form,
+    build_change: Callable[[], Change],
+    conflict_message: str,
+) -> str:
+    """Return the command ID. Raises `RejectedFormError` for invalid input, or if the form's page was out of date.
 
     `build_change` is not called for a repeated submission, whose own effect could make it fail.
     """
@@ -48,7 +67,9 @@ async def submit_form(
         raise ProtocolError(f"invalid form: {error}") from error
     fields = sorted(item for item in form.fields.items() if item[0] != CSRF_FIELD)
     command_id = hashlib.sha256(msgspec.json.encode([request.path, fields])).hexdigest()[:32]
-    if command_id not in coordinator.state.change_receipts:
+    if command_id in coordinator.state.change_receipts:
+        return command_id
+    try:
         change, base = build_change(), ChangePosition(basis.base_epoch, basis.base_number)
         # A pause overwrites nothing, so only a reinstatement after the arrival of its request stops it.
         if is_pause := isinstance(change, UpdateOffers) and is_recall(change):
@@ -63,4 +84,16 @@ async def submit_form(
             interface="page",
         )
         await submit_command(coordinator, command)
-    return build_redirect(f"{paths.OFFERS}?{urlencode({'applied': command_id})}")
+    except InputError as error:
+        raise RejectedFormError(Refusal(RefusalCode.MALFORMED, _DATE_ORDER_ADVICE.sub("", str(error)))) from error
+    except RefusedError as error:
+        if error.refusal.code is not RefusalCode.CONFLICT:
+            raise
+        raise RejectedFormError(Refusal(RefusalCode.CONFLICT, conflict_message)) from error
+    return command_id
+
+
+def redirect_to_offers(command_id: str, list_query: str = "") -> Response:
+    """`list_query` has the filters and the page number of the list from which the change was made."""
+    parameters = dict(parse_qsl(list_query[:MAX_LIST_QUERY_LENGTH])) | {"applied": command_id}
+    return build_redirect(f"{paths.OFFERS}?{urlencode(parameters)}")

@@ -12,10 +12,21 @@ async function refreshPage() {
     if (main.querySelector("#error")) main.replaceChildren(...page.querySelector("main").children);
     for (const element of page.querySelectorAll("[data-live]")) {
       const shown = document.getElementById(element.id);
-      if (shown && !shown.isEqualNode(element)) shown.replaceChildren(...element.childNodes);
+      if (shown && !shown.isEqualNode(element)) replaceContent(shown, element);
     }
   } catch {
     notice.hidden = false;
   }
 }
+// The keyboard's focus moves to the new link that has the same target and text.
+function replaceContent(shown, element) {
+  const focused = shown.contains(document.activeElement) ? document.activeElement : null;
+  shown.replaceChildren(...element.childNodes);
+  const links = focused ? [...shown.querySelectorAll("a")].filter(link => link.href === focused.href) : [];
+  (links.find(link => link.text === focused.text) ?? links[0])?.focus({ preventScroll: true });
+}
 setInterval(refreshPage, 30000);
+// Connected stores confirm a change within seconds.
+for (const delayMs of [2000, 5000, 10000, 20000]) {
+  setTimeout(() => document.querySelector("[data-pending]") && refreshPage(), delayMs);
+}

@@ -1,0 +1,73 @@
+"""The form that sets the campaign's dates, as `fedbandit offers set-campaign` does."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from fedbandit.coordinator.console.edits import build_fields, read_edits, read_time_zone
+from fedbandit.coordinator.console.forms import Form
+from fedbandit.coordinator.console.offer_texts import format_date
+from fedbandit.coordinator.console.rendering import describe_visit, render_page
+from fedbandit.coordinator.console.submissions import (
+    RejectedFormError,
+    build_basis_fields,
+    redirect_to_offers,
+    submit_form,
+)
+from fedbandit.coordinator.operator_changes.changes import SetCampaign
+from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.protocol.errors import InputError
+from fedbandit.server.http import HttpRequest, Response
+from fedbandit.spreadsheets.readers import parse_period
+from fedbandit.spreadsheets.time_cells import LOCAL_TIME
+
+_CONFLICT_MESSAGE = "the campaign may have changed since you opened it; check its current dates, and save again"
+
+
+class _UnconfirmedStopError(InputError):
+    pass
+
+
+async def get_form(coordinator: Coordinator, request: HttpRequest) -> Response:
+    return _render_form(coordinator, request, {})
+
+
+async def save_campaign(coordinator: Coordinator, request: HttpRequest, form: Form) -> Response:
+    try:
+        command_id = await submit_form(
+            coordinator, request, form, lambda: _build_change(coordinator.state, form.fields), _CONFLICT_MESSAGE
+        )
+    except RejectedFormError as error:
+        return _render_form(coordinator, request, form.fields, error)
+    return redirect_to_offers(command_id)
+
+
+def _build_change(state: CoordinatorState, submitted: Mapping[str, str]) -> SetCampaign:
+    edits, catalogue, time_s = read_edits(submitted, ("start", "end")), state.catalogue, state.time_ms / 1000
+    if (time_zone := read_time_zone(submitted)) is LOCAL_TIME:
+        raise InputError("only an offer's dates can be local; enter a time zone such as Europe/Berlin")
+    start_s, end_s = parse_period(edits.get("start", ""), edits.get("end", ""), None, time_zone)
+    start_s, end_s = start_s or catalogue.campaign_start_s, end_s if "end" in edits else catalogue.campaign_end_s
+    if end_s is not None and end_s <= start_s:
+        raise InputError(f"the end, {format_date(end_s)}, is not after the start, {format_date(start_s)}")
+    if not (start_s <= time_s and (end_s is None or time_s < end_s)) and "is_confirmed" not in submitted:
+        period = f"until {format_date(start_s)}" if time_s < start_s else "any more, because that end has passed"
+        raise _UnconfirmedStopError(f"no store would serve any offer {period}; tick the box to confirm that")
+    return SetCampaign(start_s, end_s, limits_offers=True)
+
+
+def _render_form(
+    coordinator: Coordinator, request: HttpRequest, submitted: Mapping[str, str], error: RejectedFormError | None = None
+) -> Response:
+    state = coordinator.state
+    texts = {"start": format_date(state.catalogue.campaign_start_s), "end": format_date(state.catalogue.campaign_end_s)}
+    values: dict[str, Any] = {
+        "fields": build_fields(texts, submitted),
+        "time_zone": submitted.get("time_zone", "UTC"),
+        "message": error.refusal.message if error else "",
+        "needs_confirmation": error is not None and isinstance(error.__cause__, _UnconfirmedStopError),
+        "basis": build_basis_fields(state.change_position),
+        "is_refreshed": False,
+    }
+    values = describe_visit(coordinator, request) | values
+    return render_page("campaign_form.html", status=error.status if error else 200, **values)

@@ -1,0 +1,51 @@
+"""The fields of a form that edits existing values.
+
+Invariant: each field travels with the text that it showed, as `shown_NAME`. Only the fields that the user has edited
+are parsed. A form that returns has the user's edits on top of the current values, and marks each value that has
+changed, so its next submission may be based on the present.
+"""
+
+from collections.abc import Iterable, Mapping
+from datetime import tzinfo
+from typing import NamedTuple
+
+from fedbandit.spreadsheets.time_cells import load_time_zone
+
+MULTILINE_NAMES = ("payload",)
+
+
+class Field(NamedTuple):
+    name: str
+    current_text: str
+    text: str
+    has_changed: bool
+    """Whether `current_text` differs from what the submitted form showed."""
+    is_multiline: bool
+
+
+def read_edits(submitted: Mapping[str, str], names: Iterable[str], *, is_new: bool = False) -> dict[str, str]:
+    """With `is_new`, every field counts as edited."""
+    return {
+        name: _normalize_line_breaks(submitted[name]) if name in MULTILINE_NAMES else submitted[name].strip()
+        for name in names
+        if name in submitted and (is_new or submitted[name] != submitted.get(f"shown_{name}"))
+    }
+
+
+def read_time_zone(submitted: Mapping[str, str]) -> tzinfo:
+    return load_time_zone(submitted.get("time_zone", "").strip() or "UTC")
+
+
+def build_fields(texts: Mapping[str, str], submitted: Mapping[str, str]) -> dict[str, Field]:
+    """A browser drops the line breaks from a single-line field, which must not count as an edit."""
+    fields, edits = {}, read_edits(submitted, texts)
+    for name, text in texts.items():
+        current = _normalize_line_breaks(text) if name in MULTILINE_NAMES else " ".join(text.splitlines())
+        has_changed = _normalize_line_breaks(submitted.get(f"shown_{name}", current)) != current
+        fields[name] = Field(name, current, edits.get(name, current), has_changed, name in MULTILINE_NAMES)
+    return fields
+
+
+def _normalize_line_breaks(text: str) -> str:
+    """A browser submits each as CRLF."""
+    return text.replace("\r\n", "\n").replace("\r", "\n")

@@ -1,0 +1,73 @@
+"""The pages of the stores: a list with a search, one store, and the stores that lack the current offers."""
+
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.coordinator.admin.handlers import check_key, parse_query
+from fedbandit.coordinator.admin.schema import Condition
+from fedbandit.coordinator.admin.store_reports import build_store_record, select_accounts
+from fedbandit.coordinator.console.paging import PageNumber, select_page
+from fedbandit.coordinator.console.rendering import describe_visit, render_page
+from fedbandit.coordinator.reporting.dispatch import register_report
+from fedbandit.coordinator.reporting.messages import ReportContext
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.protocol.limits import MAX_NAME_LENGTH
+from fedbandit.server.http import HttpRequest, Response
+
+
+class StoreListQuery(msgspec.Struct, frozen=True):
+    store_id: str = ""
+    search: Annotated[str, Meta(max_length=MAX_NAME_LENGTH)] = ""
+    condition: Condition | Literal[""] = ""
+    outdated: bool = False
+    """Stands for the condition `outdated`."""
+    page: PageNumber = 1
+
+
+class Delivery(NamedTuple):
+    """Revoked stores are in neither field."""
+
+    store_count: int
+    outdated_accounts: list[Account]
+
+
+async def measure_delivery(state: CoordinatorState) -> Delivery:
+    store_count = sum(segment.store_count - segment.revoked_count for segment in state.segments.values())
+    return Delivery(store_count, await select_accounts(state, "outdated"))
+
+
+@register_report()
+async def get_stores(context: ReportContext, request: HttpRequest) -> Response:
+    query, state = parse_query(request, StoreListQuery), context.state
+    condition, delivery = "outdated" if query.outdated else query.condition or None, None
+    if query.store_id:
+        accounts = await _find_store(state, query.store_id)
+    elif condition == "outdated" and not query.search.strip():
+        accounts = (delivery := await measure_delivery(state)).outdated_accounts
+    else:
+        accounts = await select_accounts(state, condition, query.search)
+    page = select_page(accounts, query.page)
+    return render_page(
+        "stores.html",
+        filters={name: text for name, text in (("search", query.search), ("condition", condition)) if text},
+        page=page,
+        records=[build_store_record(state, state.accounts[each.store_id]) for each in page.rows],
+        is_single=len(accounts) == 1 and bool(query.store_id or query.search),
+        delivery=delivery,
+        time_s=state.time_ms / 1000,
+        **describe_visit(context, request),
+    )
+
+
+async def _find_store(state: CoordinatorState, store_id: str) -> list[Account]:
+    """Without an exact match, return the stores whose IDs differ only in case or in outer spaces."""
+    key = store_id.strip().casefold()
+    if store_id not in state.accounts:
+        matches = [each for each in await select_accounts(state, None, key) if each.store_id.casefold() == key]
+        if matches:
+            return matches
+    check_key(state.accounts, "store_id", store_id)
+    return [state.accounts[store_id]]
