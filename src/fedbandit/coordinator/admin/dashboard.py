@@ -90,7 +90,8 @@ def _describe_results(source: ReportSource, query: schema.ResultsQuery, totals: 
     store_counts = rankings.table.store_counts
     handlers.check_key(store_counts, "segment", name)
     scope = list(store_counts).index(name)
-    estimates = list_estimates(rankings, scope, source.time_ms / 1000, list_offer_states(source), totals, MAX_ROW_COUNT)
+    indexes = rankings.list_offers(scope)[:MAX_ROW_COUNT]
+    estimates = list_estimates(rankings, scope, source.time_ms / 1000, list_offer_states(source), totals, indexes)
     selection = {key: value for key in ("campaign", "start_s", "end_s") if (value := getattr(query, key)) is not None}
     if rankings.periods and not selection:
         selection = {"campaign": rankings.periods[0].campaign_number}

@@ -124,6 +124,10 @@ def format_duration(duration_s: float) -> str:
     return f"{max(0.0, duration_s):.0f} s"
 
 
+def format_day(time_s: float) -> str:
+    return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d}"
+
+
 def format_minute(time_s: float, time_zone: tzinfo = UTC) -> str:
     """With another `time_zone`, UTC follows in parentheses."""
     text = datetime.fromtimestamp(time_s, time_zone).strftime("%Y-%m-%d %H:%M")

@@ -44,7 +44,7 @@ async def iterate_estimates(state: CoordinatorState, query: ResultsQuery) -> Asy
     """Yield the records of `query.segment`, or of each segment for None. Arrays are computed in another thread."""
     source, totals = ranking.capture_source(state), capture_totals(state, query)
     offer_states, row_count = list_offer_states(source), 0
-    groups = _group_periods(ranking.select_periods(source.results, query), True) if query.daily else [[]]
+    groups = group_periods(ranking.select_periods(source.results, query), True) if query.daily else [[]]
     for periods in groups:
         if periods:
             rankings = await asyncio.to_thread(ranking.rank_periods, source, periods, query)
@@ -69,20 +69,18 @@ def list_estimates(
     time_s: float,
     offer_states: Mapping[str, str],
     totals: Totals | None,
-    max_count: int | None = None,
+    indexes: Sequence[int] | None = None,
 ) -> list[OfferEstimate]:
-    """Return the ranked offers with evidence, best first, and then the others."""
+    """`indexes` is a part of `rankings.list_offers(scope)`, and by default all of it."""
     table, name = rankings.table, list(rankings.table.store_counts)[scope]
     cells, offers, offer_values = table.cells[:, scope], table.offers, table.get_values()[scope]
     ranks = {index: rank for rank, index in enumerate(rankings.sort_offers(scope).tolist(), 1)}
-    listed = np.flatnonzero((cells[tables.SERVED_SHARE] > 0) | (name == CHAIN)).tolist()
-    indexes = [*ranks, *(index for index in listed if index not in ranks)][:max_count]
     columns = [*cells[: tables.UPPER + 1], rankings.compute_values(scope), time_s - offers["evidence_time_s"]]
     values = np.column_stack([*columns, rankings.compute_best_probabilities(scope)])
     is_estimated, records = rankings.find_estimated(scope), []
     segment_totals = [rows for segment, rows in (totals or {}).items() if name in (CHAIN, segment)]
     first_s = _find_first_rate_time_s(rankings.periods, name)
-    for index in indexes:
+    for index in rankings.list_offers(scope) if indexes is None else indexes:
         offer_id, offer = table.offer_ids[index], offers[index]
         counts = cells[tables.INCREMENT_COUNT :, index].astype(int).tolist()
         if totals is not None:
@@ -111,13 +109,13 @@ def list_estimates(
 
 async def iterate_gains(state: CoordinatorState, query: ResultsQuery) -> AsyncIterator[list[GainEstimate]]:
     """Yield the records of each campaign, or of each day of each campaign."""
-    for periods in _group_periods(ranking.select_periods(state.results, query), query.daily):
+    for periods in group_periods(ranking.select_periods(state.results, query), query.daily):
         yield await asyncio.to_thread(list_gains, periods, query)
 
 
 def list_campaigns(source: ReportSource, segment: str) -> list[GainEstimate]:
     query = ResultsQuery(segment=segment)
-    groups = _group_periods(ranking.select_periods(source.results, query), False)
+    groups = group_periods(ranking.select_periods(source.results, query), False)
     return [record for periods in groups for record in list_gains(periods, query)]
 
 
@@ -148,7 +146,7 @@ def _is_listed(scope_name: str, query: ResultsQuery) -> bool:
     return scope_name != CHAIN if query.segment is None else scope_name == query.segment
 
 
-def _group_periods(periods: Sequence[Period], is_daily: bool) -> list[list[Period]]:
+def group_periods(periods: Sequence[Period], is_daily: bool) -> list[list[Period]]:
     groups = itertools.groupby(periods, lambda each: (each.campaign_number, is_daily and each.start_ms // DAY_MS))
     return [list(group) for _, group in groups]
 

@@ -4,7 +4,7 @@ Only the present depends on today's catalogue and stores. Everything else comes 
 """
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from types import MappingProxyType
 from typing import NamedTuple
@@ -78,6 +78,12 @@ class Rankings:
         indexes = np.flatnonzero(self.is_ranked & self.find_estimated(scope))
         return indexes[np.argsort(-self.compute_values(scope)[indexes], kind="stable")]
 
+    def list_offers(self, scope: int) -> list[int]:
+        """Return the indexes of `sort_offers`, and then those of the scope's other offers."""
+        is_chain = list(self.table.store_counts)[scope] == CHAIN
+        listed = np.flatnonzero((self.table.cells[SERVED_SHARE, scope] > 0) | is_chain)
+        return list(dict.fromkeys([*self.sort_offers(scope).tolist(), *listed.tolist()]))
+
     def compute_best_probabilities(self, scope: int) -> FloatArray:
         """Return the probability that each offer is the best. One without evidence competes by its prior.
 
@@ -128,10 +134,12 @@ def select_periods(results: Results, query: ResultsQuery) -> list[Period]:
     ]
 
 
-def rank_periods(source: ReportSource, periods: Sequence[Period], query: ResultsQuery) -> Rankings:
+def rank_periods(
+    source: ReportSource, periods: Sequence[Period], query: ResultsQuery, offer_ids: Collection[str] | None = None
+) -> Rankings:
     """An offer that was paused for longer than it was served keeps its rates, but has no rank."""
     exclusions, span_s = source.results.exclusions, _get_span_s(query)
-    table = combine_periods(periods, query.segment, exclusions, source.max_read_count, span_s=span_s)
+    table = combine_periods(periods, query.segment, exclusions, source.max_read_count, offer_ids, span_s)
     return Rankings(table, table.offers["served_s"] >= table.offers["paused_s"], periods)
 
 
