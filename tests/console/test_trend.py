@@ -56,9 +56,7 @@ def test_offers_have_a_search_and_pages(chain, monkeypatch):
     assert [list_offer_ids(describe_page(chain, page=page)) for page in (1, 2, 3)] == [["tea", "coffee"], ["cocoa"], []]
 
 
-@pytest.mark.parametrize(
-    ("query", "expected"), [({}, "retired"), ({"first_day": "2090-01-01"}, "No result")]
-)
+@pytest.mark.parametrize(("query", "expected"), [({}, "retired"), ({"first_day": "2090-01-01"}, "No result")])
 def test_page_escapes_names(chain, query, expected):
     page = render_page("trend.html", segment_names=["city"], **describe_page(chain, **query)).body.decode()
     assert expected in page and MARKUP not in page

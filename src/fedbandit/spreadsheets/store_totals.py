@@ -1,11 +1,9 @@
 """Reads the retailer's own totals for each store."""
 
-from pathlib import Path
-
 from fedbandit.protocol.limits import MAX_STORE_COUNT
 from fedbandit.spreadsheets.number_cells import AmountParser
 from fedbandit.spreadsheets.readers import STORE_ID_COLUMN, CsvOptions, read_columns
-from fedbandit.spreadsheets.table import Column, Row
+from fedbandit.spreadsheets.table import Column, InputFile, Row
 from fedbandit.spreadsheets.text_cells import KeyColumn, is_total_label
 
 MAX_AMOUNT = 1e18
@@ -14,7 +12,7 @@ _CHECKOUTS_COLUMN = Column("checkouts", ("checkout_count", "transactions"), is_n
 _VALUE_COLUMN = Column("value", ("redeemed_value",), is_numeric=True)
 
 
-def read_store_totals(path: Path, options: CsvOptions, *, has_value: bool) -> dict[str, list[float]]:
+def read_store_totals(path: InputFile, options: CsvOptions, *, has_value: bool) -> dict[str, list[float]]:
     """Return each store's checkout count and, with `has_value`, its redeemed value."""
     columns = [_CHECKOUTS_COLUMN, _VALUE_COLUMN] if has_value else [_CHECKOUTS_COLUMN]
     table = read_columns(path, [STORE_ID_COLUMN, *columns], options, MAX_STORE_COUNT)

@@ -6,10 +6,11 @@ from dataclasses import dataclass, field
 from urllib.parse import parse_qsl
 
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.limits import MAX_ENROLLED_STORE_COUNT
 from fedbandit.server.http import HttpRequest
 
 MAX_FIELD_COUNT = 100
-MAX_LINE_COUNT = 100_000
+MAX_LINE_COUNT = MAX_ENROLLED_STORE_COUNT + 10_000
 """The parser of multipart bodies takes about 2 µs per line."""
 CSRF_FIELD = "csrf_token"
 

@@ -37,7 +37,10 @@ class TrendQuery(msgspec.Struct, frozen=True, omit_defaults=True):
 async def get_trend(context: ReportContext, request: HttpRequest) -> Response:
     query, state = handlers.parse_query(request, TrendQuery), context.state
     handlers.check_key([CHAIN, *state.segments], "segment", query.segment)
-    visit: dict[str, Any] = describe_visit(context, request) | {"segment_names": sorted(state.segments), "is_refreshed": False}
+    visit: dict[str, Any] = describe_visit(context, request) | {
+        "segment_names": sorted(state.segments),
+        "is_refreshed": False,
+    }
     values: dict[str, Any] = await asyncio.to_thread(describe_trend, capture_source(state), query)
     return render_page("trend.html", **(visit | values))
 

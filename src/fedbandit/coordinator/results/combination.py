@@ -79,14 +79,15 @@ def _combine_records(
     names: dict[str, str] = {}
     selected, read_count = [], 0
     for estimates, basis in records:
-        table = tables.decode_table(estimates, CHAIN)
-        is_in_span = (table.offers["first_served_s"] < span_s[1]) & (span_s[0] < table.offers["last_served_s"])
-        is_in_span |= table.offers["served_s"] == 0
-        pairs = itertools.compress(zip(table.offer_ids, table.offer_names, strict=True), is_in_span)
-        if found := {key: name for key, name in pairs if offer_ids is None or key in offer_ids}:
+        ids, offer_names, offers, _ = tables.decode_offers(estimates)
+        is_in_span = (offers["first_served_s"] < span_s[1]) & (span_s[0] < offers["last_served_s"])
+        is_in_span |= offers["served_s"] == 0
+        if offer_ids is not None:
+            is_in_span &= np.fromiter(map(offer_ids.__contains__, ids), bool, len(ids))
+        if found := dict(itertools.compress(zip(ids, offer_names, strict=True), is_in_span.tolist())):
             names |= found
             selected.append((estimates, basis, is_in_span))
-            read_count += len(table.offer_ids) * len(scope_names)
+            read_count += len(ids) * len(scope_names)
     check_report_size(len(names) * len(scope_names))
     segment = None if len(scope_names) > 2 else scope_names[-1]
     if segment is None and read_count > max_read_count:

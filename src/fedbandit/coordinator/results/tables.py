@@ -1,5 +1,7 @@
 """Results as arrays, and their encoding. Decoding and encoding a table again changes no value."""
 
+import functools
+import itertools
 import zlib
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -79,9 +81,9 @@ def create_cells(scope_count: int, offer_count: int) -> FloatArray:
 
 def match_keys(keys: Iterable[str], indexes: Mapping[str, int]) -> tuple[IndexArray, IndexArray]:
     """Return the positions of the `keys` that `indexes` has, and their values there."""
-    pairs = [(position, indexes[key]) for position, key in enumerate(keys) if key in indexes]
-    positions, values = np.array(pairs, np.intp).reshape(-1, 2).T
-    return positions, values
+    values = np.fromiter(map(indexes.get, keys, itertools.repeat(-1)), np.intp)
+    positions = np.flatnonzero(values >= 0)
+    return positions, values[positions]
 
 
 def join_tables(parts: Iterable[tuple[Table, BoolArray]], store_counts: dict[str, int]) -> Table:
@@ -123,15 +125,22 @@ def decode_gains(estimates: Estimates) -> tuple[dict[str, int], FloatArray]:
     return store_counts, np.frombuffer(gains, "<f8").reshape(-1, len(GAIN_FIELDS))
 
 
+@functools.lru_cache(1)
+def decode_offers(estimates: Estimates) -> tuple[list[str], list[str], NDArray[np.void], bytes]:
+    """Return the shared `Table.offer_ids`, `offer_names` and `offers`, and the chain's encoded cells."""
+    offer_ids, names, offers, chain_cells = msgspec.msgpack.decode(
+        zlib.decompress(estimates.offers), type=tuple[list[str], list[str], bytes, bytes]
+    )
+    return offer_ids, names, np.frombuffer(offers, OFFER_DTYPE), chain_cells
+
+
 def decode_table(estimates: Estimates, segment: str | None = None) -> Table:
     """Return the scopes `CHAIN` and `segment`, or all for None, unless their rates have expired.
 
     `estimates.offers` has not expired.
     """
     store_counts, gains = decode_gains(estimates)
-    offer_ids, names, offers, chain_cells = msgspec.msgpack.decode(
-        zlib.decompress(estimates.offers), type=tuple[list[str], list[str], bytes, bytes]
-    )
+    offer_ids, names, offers, chain_cells = decode_offers(estimates)
     cells, scope_names = _decode_cells(chain_cells, 1, len(offer_ids), [0]), list(store_counts)
     indexes = [
         index for index, name in enumerate(scope_names[1:]) if estimates.segment_rates and segment in (None, name)
@@ -141,7 +150,7 @@ def decode_table(estimates: Estimates, segment: str | None = None) -> Table:
         cells = np.concatenate([cells, segment_cells], axis=1)
     scopes = [0, *(index + 1 for index in indexes)]
     store_counts = {scope_names[scope]: store_counts[scope_names[scope]] for scope in scopes}
-    return Table(offer_ids, names, np.frombuffer(offers, OFFER_DTYPE), store_counts, cells, gains[scopes])
+    return Table(offer_ids, names, offers, store_counts, cells, gains[scopes])
 
 
 def _encode_cells(cells: FloatArray) -> bytes:
