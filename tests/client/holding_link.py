@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fedbandit.client.http.transport import HEARTBEAT_REPLY, TransportError
-from fedbandit.coordinator.serving.store_api import PARSERS, build_notice, get_hold_duration_s
+from fedbandit.coordinator.serving.held_downloads import issue_ticket
+from fedbandit.coordinator.serving.store_api import PARSERS, build_notice
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import ViewReply
 from fedbandit.server.http import hash_token
@@ -39,7 +40,8 @@ class HoldingLink(FakeLink):
         request = PARSERS[exchange.path](hash_token(TOKEN), exchange.body)
         if self.is_down or idle_s > self.idle_timeout_s:
             return None
-        if held_s < 0 or (not self.is_full and held_s < min(self.max_hold_s, get_hold_duration_s(state, request))):
+        may_wait = not self.is_full and held_s < self.max_hold_s
+        if held_s < 0 or (may_wait and issue_ticket(state, replace(request, held_s=held_s))):
             if self.is_buffering or not 0 < request.hold.heartbeat_s <= idle_s:
                 return None
             self.last_arrival_s = now_s - self.round_trip_s

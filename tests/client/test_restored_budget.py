@@ -292,7 +292,7 @@ def test_wiped_store_spends_nothing_in_an_epoch_that_an_old_release_began(tmp_pa
     coordinator.restore_backup(backup := coordinator.create_backup())
     state = coordinator.machine.state
     state.recovery, state.keeps_store_history = None, False
-    state.accounts = {store_id: replace(account, recovery=None) for store_id, account in state.accounts.items()}
+    state.accounts.update({store_id: replace(each, recovery=None) for store_id, each in state.accounts.items()})
     coordinator.apply_command(Tick("replica", 1, state.time_ms, (STORE_ID,) * (lost_record == "grants")))
     coordinator.apply_command(Tick("replica", 1, state.time_ms, new_catalogue_tags={}))
     enrol_store(coordinator)

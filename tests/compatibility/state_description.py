@@ -11,6 +11,7 @@ def describe_state(state, view_rows):
     """Return the replicated state in MessagePack's plain types. `view_rows` is that of the release's `evidence`."""
     rows = view_rows(bytes(state.evidence))
     fields = {name: value for name, value in msgspec.structs.asdict(state).items() if name not in DERIVED_NAMES}
+    fields["accounts"] = dict(state.accounts)
     fields["evidence"] = {name: rows[name].tolist() for name in rows.dtype.names}
     fields["segments"] = {name: (state.get_totals(name), item.checksum) for name, item in state.segments.items()}
     return msgspec.msgpack.decode(encode_message(fields))

@@ -17,6 +17,7 @@ from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
 from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT, Budget
 from fedbandit.coordinator.state.commands import ApplyChange, Tick
 from fedbandit.coordinator.state.store_changes import StoreChangeCursor
@@ -36,6 +37,10 @@ class UnscannableDict(dict):
         raise AssertionError("all stores were scanned")
 
     __iter__ = keys = values = items = copy = refuse_scan
+
+
+class UnscannableTable(AccountTable):
+    __iter__ = iterate_accounts = copy = UnscannableDict.refuse_scan
 
 
 def test_benchmark_applies_every_type_of_change(monkeypatch):
@@ -162,14 +167,14 @@ def test_change_of_one_record_and_a_first_contact_scan_no_stores(change, expecte
     coordinator.apply_change(changes.SetDefaultBudget(Budget(10**9)))  # As `init` does.
     cursor.read_store_ids(state)
     builder.build_job(state)
-    state.accounts, state.contacts = UnscannableDict(state.accounts), UnscannableDict(state.contacts)
+    state.accounts, state.contacts = UnscannableTable(state.accounts.values()), UnscannableDict(state.contacts)
     check_new_change(state, change)
     assert isinstance(coordinator.apply_change(change), changes.ChangeSummary)
     coordinator.apply(Tick("replica", 1, state.time_ms, ("a",)))
     store_ids = cursor.read_store_ids(state)
     assert [account.store_id for account in capture_settings(state, store_ids).accounts] == [*expected_ids, "a"]
     job = builder.build_job(state)
-    state.accounts, state.contacts = dict(dict.items(state.accounts)), dict(dict.items(state.contacts))
+    state.accounts, state.contacts = AccountTable(state.accounts.settings), dict(dict.items(state.contacts))
     expected = JobBuilder(has_aggregator=False).build_job(state)
     assert job.new_store_ids == expected.new_store_ids[3:]
     assert (job.segments, job.evidence, job.connected_spans_s) == (

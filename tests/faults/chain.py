@@ -83,9 +83,17 @@ def get_upload_interval_s(clock: Clock) -> float:
 
 
 def create_cluster_options(
-    clock: Clock, replica_count: int, hosts: Sequence[str], worker_count: int, base_port: int | None = None
+    clock: Clock,
+    replica_count: int,
+    hosts: Sequence[str],
+    worker_count: int,
+    base_port: int | None = None,
+    min_block_size: int = 1,
 ) -> ClusterOptions:
-    """The log is compacted every few seconds, so that a replica which was down needs a snapshot."""
+    """The log is compacted every few seconds, so that a replica which was down needs a snapshot.
+
+    Few stores seldom fill a block of the default size.
+    """
     return ClusterOptions(
         replica_count=replica_count,
         hosts=hosts,
@@ -93,6 +101,7 @@ def create_cluster_options(
         clock=clock,
         worker_count=worker_count,
         min_snapshot_interval_bytes=SNAPSHOT_INTERVAL_BYTES,
+        min_block_size=min_block_size,
     )
 
 

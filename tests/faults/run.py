@@ -188,7 +188,10 @@ def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
     def plan_cluster(network_index: int):
         network = sandbox.Network(network_index, options.replica_count) if sandbox.is_in_sandbox() else None
         hosts = network.hosts if network else ["127.0.0.1"]
-        return network, chain.create_cluster_options(clock, options.replica_count, hosts, options.worker_count)
+        # Blocks of 2 mix with single requests. The planted bugs are in the code for the latter.
+        block_size = 2**30 if options.planted_bug else 1 + options.seed % 2
+        cluster_size = options.replica_count, hosts, options.worker_count
+        return network, chain.create_cluster_options(clock, *cluster_size, min_block_size=block_size)
 
     with contextlib.ExitStack() as stack:
         parts, aggregator, settings = {}, None, [options.planted_bug or "", str(options.checkpoint_row_count)]

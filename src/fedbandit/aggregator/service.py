@@ -23,6 +23,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Log
 from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.core_link import LOCAL_CORE_LINK_NAME
 from fedbandit.server.http import HttpRequest, RequestParser, Respond, Response
 from fedbandit.server.routes import Route, Routes
 
@@ -36,6 +37,7 @@ PARSERS: dict[str, RequestParser] = {}
 
 
 class Aggregator:
+    core_link_name = LOCAL_CORE_LINK_NAME
     parsers_name = f"{__name__}:PARSERS"
     request_type: Any = HttpRequest
 

@@ -20,6 +20,9 @@ from fedbandit.coordinator.operator_changes.changes import ChangeReply, UpsertOf
 from fedbandit.coordinator.reporting.forwarding import ReportForwarder
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror
 from fedbandit.coordinator.serving import store_api
+from fedbandit.coordinator.serving.block_link import BlockLink
+from fedbandit.coordinator.serving.block_messages import RequestBlock
+from fedbandit.coordinator.serving.block_server import BlockServer, convert_accounts
 from fedbandit.coordinator.serving.clock_reporter import ClockReporter
 from fedbandit.coordinator.serving.gateway_links import GatewayLinkTable
 from fedbandit.coordinator.serving.held_downloads import HoldReporter, issue_ticket
@@ -30,10 +33,10 @@ from fedbandit.coordinator.serving.store_api import (
 )
 from fedbandit.coordinator.serving.witnesses import derive_witness_key, describe_rollback, find_rollback
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.commands import ApplyChange, Merge, ReportRollback
+from fedbandit.coordinator.state.commands import ApplyChange, ContactUpdate, Merge, ReportRollback
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
-from fedbandit.coordinator.state.uploads import authenticate_store
+from fedbandit.coordinator.state.uploads import authenticate_settings
 from fedbandit.coordinator.users.sign_ins import SignInTracker
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -54,7 +57,8 @@ ROLLBACK_RETRY_AFTER_S = 5.0
 
 class Coordinator:
     parsers_name = f"{store_api.__name__}:PARSERS"
-    request_type: Any = StoreRequest | HoldQuery | LinkCheck
+    core_link_name = f"{BlockLink.__module__}:{BlockLink.__name__}"
+    request_type: Any = StoreRequest | RequestBlock | HoldQuery | LinkCheck
 
     def __init__(
         self, config: ReplicaConfig, group_commit: GroupCommit[CoordinatorMachine], clock: Clock, routes: Routes[Any]
@@ -77,6 +81,13 @@ class Coordinator:
         )
         self._clock_reporter = ClockReporter(
             group_commit, clock, config.name, len(config.replication.members), config.max_downtime_days
+        )
+        self._block_server = BlockServer(
+            group_commit,
+            self._witness_key,
+            self._clock_reporter.contacts,
+            self.response_counts,
+            self._build_unavailable_response,
         )
 
     @property
@@ -111,6 +122,7 @@ class Coordinator:
             tasks.create_task(self.reports.run())
             tasks.create_task(self._held_uploads.run())
             tasks.create_task(self._hold_reporter.run())
+            tasks.create_task(convert_accounts(self._machine))
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
@@ -130,9 +142,12 @@ class Coordinator:
         reply = build_change_reply(self.state, command)
         return replace(reply, is_mirrored=await self._settings_mirror.wait_for_majority())
 
-    def handle_request(self, request: StoreRequest | HoldQuery | LinkCheck, respond: Respond) -> None:
+    def handle_request(self, request: StoreRequest | RequestBlock | HoldQuery | LinkCheck, respond: Respond) -> None:
         if type(request) is LinkCheck:
             respond(self._gateway_links.answer_check(request, self.state.gateways if self.is_ready else None))
+            return
+        if type(request) is RequestBlock:
+            (self._block_server.add_block if self.is_ready else self._block_server.refuse_block)(request, respond)
             return
         if not self.is_ready:
             respond(self._build_unavailable_response())
@@ -180,31 +195,19 @@ class Coordinator:
         return store_api.UNAVAILABLE_RESPONSE
 
     def _record_confirmations(self, catalogue_tags: dict[str, bytes]) -> None:
-        self._clock_reporter.catalogue_tags.update(catalogue_tags)
-        self._clock_reporter.contacted_store_ids.update(catalogue_tags)
+        state, updates = self._machine.state, {tag: ContactUpdate(True, tag) for tag in set(catalogue_tags.values())}
+        for store_id, tag in catalogue_tags.items():
+            self._clock_reporter.contacts.add_contact(state, state.accounts.indexes[store_id], updates[tag])
 
     def _record_store_report(self, request: StoreRequest, *, is_served: bool) -> None:
-        """A reply can be lost, so only the store's next request confirms the catalogue in it."""
-        state, known, reporter = self._machine.state, request.known, self._clock_reporter
-        if known is None or request.has_waited:
+        state, reporter = self._machine.state, self._clock_reporter
+        if (account := authenticate_settings(state, request.store_id, request.token_hash)) is None:
             return
-        if (account := authenticate_store(state, request.store_id, request.token_hash)) is None:
+        if (update := store_api.build_contact_update(state, account, request, is_served=is_served)) is None:
             return
-        store_id, version = account.store_id, request.client_version
-        is_current = known.catalogue_tag == store_api.get_catalogue(state, account, known).tag
-        is_current = is_current and store_api.has_current_profile(account, known.profile_tag)
-        reporter.catalogue_tags[store_id] = state.get_store_catalogue(account).tag if is_current else b""
-        if request.is_budget_exhausted is not None:
-            reporter.exhaustion_flags[store_id] = request.is_budget_exhausted
-        if not is_served:
-            return
-        if version is not None and version != state.get_client_version(store_id):
-            reporter.new_client_versions[store_id] = version
-        if request.own_budget is not None and request.own_budget != state.get_own_budget(store_id):
-            reporter.new_own_budgets[store_id] = request.own_budget
-        reporter.contacted_store_ids.add(store_id)
-        if account.previous_token_hash is not None and request.token_hash == account.token_hash:
-            reporter.first_used_tokens[store_id] = request.token_hash
+        reporter.contacts.add_contact(state, account.index, update)
+        if is_served and account.previous_token_hash is not None and request.token_hash == account.token_hash:
+            reporter.first_used_tokens[account.store_id] = request.token_hash
 
     def _answer_request(self, request: StoreRequest, respond: Respond) -> None:
         response = answer_request(self._machine.state, request, self._witness_key)

@@ -71,6 +71,7 @@ class GroupCommit(Generic[MachineT]):
         """A command is encoded when it arrives, while it is in the CPU's cache."""
         self._command_count = 0
         self._callbacks: list[Callback] = []
+        self._preparations: list[Callable[[], None]] = []
         self._has_requests = asyncio.Event()
         self._has_advanced = asyncio.Event()
         self._proposed_record: Record | None = None
@@ -104,6 +105,11 @@ class GroupCommit(Generic[MachineT]):
         if not self._callbacks:
             self._has_requests.set()
         self._callbacks.append(callback)
+
+    def prepare_round(self, prepare: Callable[[], None]) -> None:
+        """Call `prepare` directly before the next round. It enqueues a callback, and can enqueue commands."""
+        self._preparations.append(prepare)
+        self._has_requests.set()
 
     async def commit(self, command: msgspec.Struct | None) -> None:
         """Like `enqueue`, but wait for the round, and raise `LogUnavailableError` if it fails."""
@@ -174,6 +180,8 @@ class GroupCommit(Generic[MachineT]):
 
     def _take_requests(self) -> tuple[bytes, list[Callback]]:
         """Return the commands as a MessagePack array, or no bytes if there are none."""
+        while self._preparations:
+            self._preparations.pop()()
         header = _ARRAY_32_TYPE + self._command_count.to_bytes(4) if self._command_count else b""
         requests = header + self._encoded_commands, self._callbacks
         self._encoded_commands, self._command_count, self._callbacks = bytearray(), 0, []

@@ -21,6 +21,7 @@ from fedbandit.server.https import GRANIAN_HANDSHAKE_TIMEOUT_S, Listener
 
 DEFAULT_SNAPSHOT_INTERVAL_BYTES = 16_000_000
 DEFAULT_REPORT_PROCESS_SIZE = 20_000
+DEFAULT_MIN_BLOCK_SIZE = 8
 DEFAULT_MAX_DOWNTIME_DAYS = 7.0
 MAX_DEFAULT_WORKER_COUNT = 4
 SLOW_HANDSHAKE_TIMEOUT_S = 60.0
@@ -52,6 +53,8 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     """From this many stores plus offers times segments on, a second process with a copy of the state runs reports."""
     settings_path: str = "settings.backup"
     """Where a coordinator's replica keeps a copy of the offers, stores and token hashes, for a restore."""
+    min_block_size: Annotated[int, Meta(ge=1)] = DEFAULT_MIN_BLOCK_SIZE
+    """From this many requests at once on, a worker sends them as columns. Fewer cost less one by one."""
     max_downtime_days: Annotated[float, Meta(gt=0)] = DEFAULT_MAX_DOWNTIME_DAYS
     """A coordinator's single replica refuses to start if its clock shows a longer time since it last ran."""
     clock_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0

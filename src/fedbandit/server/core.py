@@ -30,7 +30,8 @@ RELOAD_INTERVAL_S = 1.0
 
 class Service(RouteContext, Protocol):
     parsers_name: str
-    """See `IngressSettings`."""
+    core_link_name: str
+    """For both, see `IngressSettings`."""
     request_type: Any
     """What those parsers return: array-like structs with an integer tag above 0."""
     response_counts: Counter[int]
@@ -82,7 +83,13 @@ async def _run_replica(
         tasks.create_task(service.group_commit.run())
         tasks.create_task(service.run())
         tasks.create_task(_reload_gateway_port(config_path, workers))
-        settings = ingress.IngressSettings(config.listener, service.parsers_name, config.get_worker_count())
+        settings = ingress.IngressSettings(
+            config.listener,
+            service.parsers_name,
+            config.get_worker_count(),
+            service.core_link_name,
+            config.min_block_size,
+        )
         logger.info("%s listens at %s", config.name, config.url)
         request_type = HttpRequest | service.request_type | ingress.Heartbeat
         handle_request = _Dispatcher(service, tasks).handle_request

@@ -12,6 +12,7 @@ from fedbandit.server.http import HELD_RESPONSE, Respond, Response
 from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH, find_cpu_clock
 from fedbandit.server.shared_ranges import SharedRanges
 
+LOCAL_CORE_LINK_NAME = f"{__name__}:LocalCoreLink"
 MAX_FORWARDED_HOLD_COUNT = 500
 """For all workers together. About 10 ms of the core's time, and half of its limit while saturated."""
 
@@ -51,7 +52,9 @@ class CoreLink(Protocol):
 class LocalCoreLink:
     """To the process `core_pid`. The worker exits when `channel` closes."""
 
-    def __init__(self, core_pid: int, worker_count: int = 1) -> None:
+    def __init__(self, core_pid: int, worker_count: int = 1, min_block_size: int = 1) -> None:
+        self.min_block_size = min_block_size
+        """For a subclass that sends the requests of an event loop iteration as one."""
         self.channel = Channel(tuple[int, Response] | Directive, self._receive_message)
         self.window = divide_window(worker_count)
         self.on_directive: Callable[[Directive], None] = lambda directive: None

@@ -23,7 +23,12 @@ from fedbandit.replication.configuration import (
     choose_listen_address,
 )
 from fedbandit.replication.lifecycle import initialize_data_directory
-from fedbandit.server.config import DEFAULT_SNAPSHOT_INTERVAL_BYTES, ReplicaConfig, load_replica_config
+from fedbandit.server.config import (
+    DEFAULT_MIN_BLOCK_SIZE,
+    DEFAULT_SNAPSHOT_INTERVAL_BYTES,
+    ReplicaConfig,
+    load_replica_config,
+)
 
 CA_CERTIFICATE_FILE_NAME = "ca.crt"
 CA_KEY_FILE_NAME = "ca.key"
@@ -47,6 +52,7 @@ class ClusterOptions:
     worker_count: int | None = None
     election_timeout_s: float = DEFAULT_ELECTION_TIMEOUT_S
     min_snapshot_interval_bytes: int = DEFAULT_SNAPSHOT_INTERVAL_BYTES
+    min_block_size: int = DEFAULT_MIN_BLOCK_SIZE
 
     def __post_init__(self) -> None:
         if self.replica_count not in SUPPORTED_MEMBER_COUNTS:
@@ -131,6 +137,7 @@ def _build_configs(options: ClusterOptions) -> list[ReplicaConfig]:
             key_path="server.key",
             worker_count=options.worker_count,
             min_snapshot_interval_bytes=options.min_snapshot_interval_bytes,
+            min_block_size=options.min_block_size,
             clock_scale=options.clock.scale,
             clock_origin_s=options.clock.origin_s,
             replication=ReplicationConfiguration(

@@ -27,7 +27,7 @@ from fedbandit.protocol.host_tuning import ignore_refusal, lower_priority, raise
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES, MAX_STORE_COUNT
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
-from fedbandit.server.core_link import CoreLink, Directive, LocalCoreLink
+from fedbandit.server.core_link import LOCAL_CORE_LINK_NAME, CoreLink, Directive, LocalCoreLink
 from fedbandit.server.gateway.relay import Relay
 from fedbandit.server.held_downloads import HeldDownloads
 from fedbandit.server.http import (
@@ -79,6 +79,9 @@ class IngressSettings(msgspec.Struct, frozen=True):
     parsers_name: str
     """The importable name, as `module:attribute`, of a mapping from path to `RequestParser`."""
     worker_count: int
+    core_link_name: str = LOCAL_CORE_LINK_NAME
+    """The same for that class or a subclass."""
+    min_block_size: int = 1
 
 
 class Heartbeat(msgspec.Struct, frozen=True, array_like=True, tag=-1):
@@ -266,7 +269,8 @@ async def run_worker(connection: socket.socket, settings: IngressSettings) -> No
     if len(cpus := sorted(os.sched_getaffinity(0))) > settings.worker_count:
         with ignore_refusal("set the CPU affinity"):
             os.sched_setaffinity(0, cpus[1:])  # The core then finds a CPU on which it waits for no worker.
-    core, parsers = LocalCoreLink(os.getppid(), settings.worker_count), pkgutil.resolve_name(settings.parsers_name)
+    parsers, link_type = map(pkgutil.resolve_name, (settings.parsers_name, settings.core_link_name))
+    core: LocalCoreLink = link_type(os.getppid(), settings.worker_count, settings.min_block_size)
     ingress = Ingress(parsers, core, settings.worker_count, settings.listener.descriptors_per_connection)
     relay, core.on_directive = Relay(parsers, core, settings.listener), follow_directive
     await core.channel.connect(connection)

@@ -7,7 +7,7 @@ Invariants:
 
 import dataclasses
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -49,7 +49,8 @@ get_store_settings = operator.attrgetter(*_SETTING_NAMES)
 
 def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = None) -> Settings:
     """Include the stores in `store_ids`, by default all. The result shares only immutable values with `state`."""
-    accounts, contacts = state.accounts, state.contacts
+    accounts: Mapping[str, Account] = state.accounts
+    contacts = state.contacts
     if store_ids is not None:
         accounts = {store_id: accounts[store_id] for store_id in store_ids if store_id in accounts}
         contacts = {store_id: contacts[store_id] for store_id in accounts if store_id in contacts}

@@ -5,12 +5,12 @@ import math
 import time
 
 from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.contacts import ContactRecorder
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_TIME_S
-from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.server.config import DEFAULT_MAX_DOWNTIME_DAYS
@@ -72,12 +72,8 @@ class ClockReporter:
         replica_count: int,
         max_downtime_days: float = DEFAULT_MAX_DOWNTIME_DAYS,
     ) -> None:
-        self.contacted_store_ids: set[str] = set()
+        self.contacts = ContactRecorder()
         self.first_used_tokens: dict[str, bytes] = {}
-        self.new_client_versions: dict[str, str] = {}
-        self.catalogue_tags: dict[str, bytes] = {}
-        self.exhaustion_flags: dict[str, bool] = {}
-        self.new_own_budgets: dict[str, OwnBudget] = {}
         self._group_commit = group_commit
         self._clock = clock
         self._replica_name = replica_name
@@ -121,12 +117,7 @@ class ClockReporter:
                     item.time_ms / 1000 > logged_s + max_lag_s for item in machine.state.logged_time.reports.values()
                 ),
             )
-            store_ids, self.contacted_store_ids = tuple(self.contacted_store_ids), set()
             tokens, self.first_used_tokens = self.first_used_tokens, {}
-            versions, self.new_client_versions = self.new_client_versions, {}
-            tags, self.catalogue_tags = self.catalogue_tags, {}
-            flags, self.exhaustion_flags = self.exhaustion_flags, {}
-            own_budgets, self.new_own_budgets = self.new_own_budgets, {}
             time_ms = to_milliseconds(report_s)
             # While the cluster grows, time must advance with as few clocks as the log needs votes.
             replica_count = (self._group_commit.log.get_status().voter_count or self._replica_count) | 1
@@ -134,19 +125,12 @@ class ClockReporter:
                 self._replica_name,
                 replica_count,
                 time_ms,
-                store_ids,
                 first_used_tokens=tokens,
-                new_client_versions=versions,
                 is_leader=self._group_commit.is_leading,
-                new_catalogue_tags={
-                    key: tag for key, tag in tags.items() if tag != machine.state.get_catalogue_tag(key)
-                },
-                new_exhaustion_flags={
-                    key: flag for key, flag in flags.items() if flag != machine.state.has_reported_exhaustion(key)
-                },
+                new_catalogue_tags={},
                 clock_lead_ms=max(0, to_milliseconds(clock_s - report_s)),
                 time_correction_number=correction_number,
-                new_own_budgets=own_budgets,
+                contacts=self.contacts.take_block(),
             )
             try:
                 await self._group_commit.commit(tick)

@@ -12,10 +12,11 @@ import msgspec
 
 from fedbandit.coordinator.serving import store_api
 from fedbandit.coordinator.serving.store_api import Audience, StoreRequest
+from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.coordinator.state.store_changes import list_changed_store_ids
-from fedbandit.coordinator.state.uploads import authenticate_store
+from fedbandit.coordinator.state.uploads import authenticate_settings
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import KnownSections
@@ -50,17 +51,34 @@ def get_revision(state: CoordinatorState) -> Revision:
 
 def issue_ticket(state: CoordinatorState, request: StoreRequest) -> Response | None:
     """Return None if the download must be answered now."""
-    if request.has_waited or (duration_s := store_api.get_hold_duration_s(state, request)) <= request.held_s:
+    account, known = authenticate_settings(state, request.store_id, request.token_hash), request.known
+    if request.has_waited or request.hold is None or account is None or known is None:
         return None
-    assert request.known is not None
-    account = state.accounts[request.store_id]
-    known = remove_personal_fields(request.known)
-    audience = Audience(account.segment, account.is_holdout)
+    return complete_ticket(build_ticket(state, account, known), request)
+
+
+def build_ticket(state: CoordinatorState, account: Account, known: KnownSections) -> HoldTicket | None:
+    """Return it without its duration, or None if the store lacks more than the model."""
+    if not (
+        store_api.is_hold_valid(state, account, known) and store_api.has_current_profile(account, known.profile_tag)
+    ):
+        return None
+    known, audience = remove_personal_fields(known), Audience(account.segment, account.is_holdout)
     group = _GroupKey(audience, known, state.get_confirmation_revision(*audience))
     estimates_tag = store_api.get_model(state, account, known).tag
     keys = encode_message(audience), encode_message(known)
-    ticket = HoldTicket(get_revision(state), encode_message(group), estimates_tag, duration_s, *keys)
-    return Response(TICKET_STATUS, encode_message(ticket))
+    return HoldTicket(get_revision(state), encode_message(group), estimates_tag, 0.0, *keys)
+
+
+def complete_ticket(ticket: HoldTicket | None, request: StoreRequest) -> Response | None:
+    """Add for how long, from its arrival, the download may wait. Return None if that time has passed."""
+    if ticket is None or (hold := request.hold) is None or request.known is None:
+        return None
+    has_model = request.known.estimates_tag == ticket.estimates_tag
+    duration_s = hold.timeout_s if has_model else min(hold.estimates_delay_s, hold.timeout_s)
+    if duration_s <= request.held_s:
+        return None
+    return Response(TICKET_STATUS, encode_message(msgspec.structs.replace(ticket, duration_s=duration_s)))
 
 
 def build_report(state: CoordinatorState, query: HoldQuery, waited_s: float, witness_key: bytes) -> HoldReport:
@@ -79,7 +97,7 @@ def list_confirmations(state: CoordinatorState, query: HoldQuery) -> dict[str, b
         if (group := _decode_group(state, encoded)) is not None and _is_group_current(state, group):
             tag = state.get_segment_catalogue(*group.audience).tag
             for renewal in renewals:
-                account = authenticate_store(state, renewal.store_id, renewal.token_hash)
+                account = authenticate_settings(state, renewal.store_id, renewal.token_hash)
                 if account is None or not store_api.has_current_profile(account, renewal.profile_tag):
                     continue
                 if (account.segment, account.is_holdout) == group.audience:

@@ -10,7 +10,7 @@ import msgspec
 from fedbandit.coordinator.serving.sections import EMPTY_SECTION, ReplySections, SectionCache
 from fedbandit.coordinator.serving.witnesses import build_witness
 from fedbandit.coordinator.state.accounts import Account, RetainedGrant
-from fedbandit.coordinator.state.commands import Merge, Resend, Reserve
+from fedbandit.coordinator.state.commands import ContactUpdate, Merge, Resend, Reserve
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.logged_time import to_milliseconds
 from fedbandit.coordinator.state.uploads import (
@@ -197,16 +197,18 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult
     return None if authenticate_store(state, request.store_id, request.token_hash) else UNAUTHENTICATED
 
 
-def get_hold_duration_s(state: CoordinatorState, request: StoreRequest) -> float:
-    """Return for how long, from its arrival, a download may wait unless the state changes."""
-    account, known = authenticate_store(state, request.store_id, request.token_hash), request.known
-    if request.hold is None or account is None or known is None or not is_hold_valid(state, account, known):
-        return 0.0
-    if not has_current_profile(account, known.profile_tag):
-        return 0.0
-    if known.estimates_tag != get_model(state, account, known).tag:
-        return min(request.hold.estimates_delay_s, request.hold.timeout_s)
-    return request.hold.timeout_s
+def build_contact_update(
+    state: CoordinatorState, account: Account, request: StoreRequest, *, is_served: bool
+) -> ContactUpdate | None:
+    """A reply can be lost, so only the store's next request confirms the catalogue in it."""
+    if (known := request.known) is None or request.has_waited:
+        return None
+    is_current = known.catalogue_tag == get_catalogue(state, account, known).tag
+    is_current = is_current and has_current_profile(account, known.profile_tag)
+    tag = state.get_store_catalogue(account).tag if is_current else b""
+    if not is_served:
+        return ContactUpdate(False, tag, request.is_budget_exhausted)
+    return ContactUpdate(True, tag, request.is_budget_exhausted, request.client_version, request.own_budget)
 
 
 def has_current_profile(account: Account, profile_tag: bytes | None) -> bool:
@@ -248,17 +250,17 @@ def answer_request(state: CoordinatorState, request: StoreRequest, witness_key: 
         if request.known is None:
             reply = messages.Grant(result.sequence, result.digest, state.version, ledger)
         else:
-            view = _build_view(state, account, request, witness_key)
+            view = build_view(state, account, request, witness_key)
             reply = messages.UploadReply(_build_acknowledgement(result), view, ledger)
     elif isinstance(request.command, Resend):
         results = check_resend(state, request.command)
         acknowledgements = tuple(_build_acknowledgement(each) for each in results if isinstance(each, RetainedGrant))
         digests = [merge.digest for _, merge in request.command.commands]
         superseded_digests = tuple(itertools.compress(digests, map(_is_superseded, results)))
-        view = _build_view(state, account, request, witness_key)
+        view = build_view(state, account, request, witness_key)
         reply = messages.ResendReply(acknowledgements, superseded_digests, view, ledger)
     else:
-        view = _build_view(state, account, request, witness_key)
+        view = build_view(state, account, request, witness_key)
         reply = messages.ViewReply(view, ledger, request.held_s)
     response = Response(200, encode_message(reply))
     if view is not None and view.estimates is (model := state.segments[account.segment].estimates).encoded:
@@ -290,7 +292,7 @@ def get_model(state: CoordinatorState, audience: Audience | Account, known: Know
     return _section_cache.convert_model(state.segments[audience.segment].estimates, known)
 
 
-def _build_view(state: CoordinatorState, account: Account, request: StoreRequest, witness_key: bytes) -> View:
+def build_view(state: CoordinatorState, account: Account, request: StoreRequest, witness_key: bytes) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
     catalogue, model = get_catalogue(state, account, known), get_model(state, account, known)

@@ -22,8 +22,13 @@ def derive_witness_key(cluster_id: str) -> bytes:
 
 def build_witness(state: CoordinatorState, account: Account | None, key: bytes) -> Witness:
     """Without `account`, the witness is for a notice, and its store ID is empty."""
-    counts = state.version, state.change_count, 0 if account is None else account.merged_count
-    return Witness(*counts, _compute_signature(key, "" if account is None else account.store_id, *counts))
+    store_id, merged_count = ("", 0) if account is None else (account.store_id, account.merged_count)
+    return sign_witness(key, store_id, state.version, state.change_count, merged_count)
+
+
+def sign_witness(key: bytes, store_id: str, version: ViewVersion, change_count: int, merged_count: int) -> Witness:
+    signature = _compute_signature(key, store_id, version, change_count, merged_count)
+    return Witness(version, change_count, merged_count, signature)
 
 
 def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key: bytes) -> str | None:

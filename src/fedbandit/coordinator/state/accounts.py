@@ -128,6 +128,9 @@ class Account(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def granted_sequence(self) -> int:
         return self.grants[-1].sequence if self.grants else 0
 
+    def accepts_token(self, token_hash: bytes) -> bool:
+        return token_hash == self.token_hash or token_hash == self.previous_token_hash
+
     def has_resend_allowance(self, allowance: int) -> bool:
         """`allowance` follows logged time, and so is too low while the clocks are behind."""
         if self.recovery is not None and self.missing_count:

@@ -89,12 +89,50 @@ class Resend(LoggedCommand, frozen=True, tag=11):
     """False in older logs, whose resends are replayed past a sequence number that was granted to other bytes."""
 
 
+@final
+class ReserveBlock(LoggedCommand, frozen=True, tag=65):
+    """See `upload_blocks`. It has no effect in another epoch, whose store indexes can differ."""
+
+    epoch: int
+    records: bytes
+
+
+@final
+class MergeBlock(LoggedCommand, frozen=True, tag=66):
+    """The same. Nor has it an effect once `OfferArchive.freed_count` has changed, and with it the offers' numbers."""
+
+    epoch: int
+    freed_offer_count: int
+    records: bytes
+    offers: bytes
+    """`OFFER_COLUMNS_DTYPE` for each row of each record."""
+
+
+class ContactUpdate(LoggedCommand, frozen=True):
+    """What a request has shown of its store. A field that is None keeps that of the `Contact`."""
+
+    is_served: bool
+    """Whether the store was sent a view or a ticket. Only that creates a `Contact` or changes its time."""
+    catalogue_tag: bytes
+    is_budget_exhausted: bool | None = None
+    client_version: str | None = None
+    own_budget: OwnBudget | None = None
+
+
+class ContactBlock(LoggedCommand, frozen=True):
+    epoch: int
+    updates: tuple[ContactUpdate, ...]
+    index_pairs: bytes
+    """`contacts.INDEX_PAIR` for each request, in the order of the replies."""
+
+
 class Tick(LoggedCommand, frozen=True, tag=3):
     replica_name: str
     replica_count: int
     time_ms: int
     contacted_store_ids: tuple[str, ...] = ()
-    """The stores to which the replica has sent a view since its last tick."""
+    """The stores to which the replica has sent a view since its last tick. `contacts` has replaced this field, and
+    those that start with `new_`."""
     catalogue_revision: int = 0
     """Before log format 4, each of those views had at least this revision of the catalogue."""
     first_used_tokens: dict[str, bytes] = {}
@@ -112,6 +150,7 @@ class Tick(LoggedCommand, frozen=True, tag=3):
     """That of the logged time from which the replica derived `time_ms`."""
     new_own_budgets: dict[str, OwnBudget] = {}
     """By store ID, where `Contact.own_budget` differs from the logged one."""
+    contacts: ContactBlock | None = None
 
 
 class SegmentEstimates(LoggedCommand, frozen=True):
@@ -303,6 +342,8 @@ class ReportRollback(LoggedCommand, frozen=True, tag=45):
 Command = (
     Reserve
     | Merge
+    | ReserveBlock
+    | MergeBlock
     | Tick
     | PublishEstimates
     | ApplyChange

@@ -7,7 +7,7 @@ import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
@@ -17,6 +17,7 @@ from fedbandit.coordinator.operator_changes.changes import ChangePosition, Chang
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.results.released import EstimateHistory, OfferSummary
 from fedbandit.coordinator.state import evidence
+from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import Account, Budget
 from fedbandit.coordinator.state.commands import EstimationBasis, Merge, ReportRollback
 from fedbandit.coordinator.state.gateways import Gateway
@@ -39,6 +40,11 @@ from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION, FORMAT_VE
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 MAX_SEQUENCE_BOUND = 2**30
 RETAINED_REVISION_COUNT = 1_024
+
+if TYPE_CHECKING:
+    _Accounts = AccountTable
+else:
+    _Accounts = Any  # A snapshot's header has an empty dictionary here.
 
 
 def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
@@ -272,7 +278,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     default_budget: Budget | None = None
     """That of new stores. None in a chain from 0.3.0 or earlier, until the operator sets the budget of all stores."""
-    accounts: dict[str, Account] = {}
+    accounts: _Accounts = msgspec.field(default_factory=AccountTable)
     contacts: dict[str, Contact] = {}
     keeps_store_history: bool = False
     """Whether first contacts, enrolments, moves and past limits are recorded. An earlier log replays without them."""
@@ -329,10 +335,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     def flush_rows(self) -> None:
         """Replicas call this at different times, which changes no result."""
-        if not self.row_buffer.offer_numbers:
+        if not self.row_buffer.count_rows():
             return
         rows, self.row_buffer = self.row_buffer.build_rows(), RowBuffer()
-        self.flushed_evidence += rows.tobytes()
+        self.flushed_evidence += rows.view("u1").data
         offer_ids, numbers, rows_by_segment = (
             list(self.offer_numbers),
             [*self.offer_numbers.values()],
@@ -402,12 +408,15 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     def list_populated_segments(self) -> list[str]:
         return [name for name, segment in self.segments.items() if segment.store_count]
 
+    def count_free_evidence_rows(self) -> int:
+        row_count = len(self.flushed_evidence) // evidence.EVIDENCE_ROW.size + self.row_buffer.count_rows()
+        return evidence.MAX_EVIDENCE_ROW_COUNT - row_count
+
     def trim_evidence(self) -> None:
-        buffered_count = len(self.row_buffer.offer_numbers)
-        if len(self.flushed_evidence) // evidence.EVIDENCE_ROW.size + buffered_count > evidence.MAX_EVIDENCE_ROW_COUNT:
+        if self.count_free_evidence_rows() < 0:
             evidence.evict_rows(self.evidence, int(evidence.MAX_EVIDENCE_ROW_COUNT * (1 - evidence.EVICTED_SHARE)))
             self.eviction_count += 1
-        elif buffered_count >= MAX_BUFFERED_ROW_COUNT:
+        elif self.row_buffer.count_rows() >= MAX_BUFFERED_ROW_COUNT:
             self.flush_rows()
 
     def ensure_offer_number(self, offer_id: str) -> int:

@@ -4,7 +4,9 @@ Invariant: a row is evicted only if no other store holds more rows than its own 
 than `EQUAL_ROW_COUNT`. A store that uploads more than the others therefore evicts only its own rows.
 """
 
+import functools
 import struct
+from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -45,6 +47,7 @@ EVIDENCE_ROW = struct.Struct("<" + "".join(EVIDENCE_COLUMNS.values()))
 INCREMENT_COLUMNS = struct.Struct(EVIDENCE_ROW.format[:-4])
 """The part of a row that all rows of an increment share."""
 EVIDENCE_ROW_DTYPE = np.dtype([(name, "<" + code) for name, code in EVIDENCE_COLUMNS.items()])
+INCREMENT_COLUMNS_DTYPE = np.dtype(EVIDENCE_ROW_DTYPE.descr[:-4])
 
 
 def view_rows(evidence: bytes | bytearray) -> NDArray[np.void]:
@@ -54,10 +57,15 @@ def view_rows(evidence: bytes | bytearray) -> NDArray[np.void]:
 
 def evict_rows(evidence: bytearray, kept_count: int) -> None:
     """Keep at most `kept_count` rows, in order. Increments go whole, from the stores that hold the most rows."""
+    if not evidence:
+        return
     is_kept = _choose_kept_rows(view_rows(evidence), kept_count)
-    end = np.flatnonzero(~is_kept).max(initial=-1) + 1  # Usually only old rows go, and the later ones are not copied.
-    kept_bytes = np.frombuffer(evidence, f"V{EVIDENCE_ROW.size}")[:end][is_kept[:end]].tobytes()
-    evidence[: end * EVIDENCE_ROW.size] = kept_bytes
+    rows, end = np.frombuffer(evidence, f"V{EVIDENCE_ROW.size}"), 0
+    for start in range(0, len(rows), BLOCK_ROW_COUNT):  # In place: the page faults of a new table take 60 ms.
+        kept = rows[start : start + BLOCK_ROW_COUNT].compress(is_kept[start : start + BLOCK_ROW_COUNT])
+        rows[end : end + len(kept)] = kept
+        end += len(kept)
+    del rows, evidence[end * EVIDENCE_ROW.size :]
 
 
 def _copy_columns(rows: NDArray[np.void], names: tuple[str, ...]) -> NDArray[np.int64]:
@@ -69,21 +77,26 @@ def _copy_columns(rows: NDArray[np.void], names: tuple[str, ...]) -> NDArray[np.
     return columns
 
 
+def _find_run_ends(columns: Iterable[NDArray[np.int64]]) -> NDArray[np.intp]:
+    """Return the end of each run of indexes at which every column is constant."""
+    is_last = functools.reduce(np.logical_or, (column[1:] != column[:-1] for column in columns))
+    return np.flatnonzero(np.concatenate([[False], is_last, [True]]))
+
+
 def _choose_kept_rows(rows: NDArray[np.void], kept_count: int) -> NDArray[np.bool_]:
-    owner_indexes, *increment_keys = _copy_columns(rows, ("owner_index", "sequence", "time_ms"))
-    keys = np.sort((owner_indexes << 32) + np.arange(len(rows)))  # Unique, so any sort gives one order.
-    owners, order = keys >> 32, keys & 0xFFFF_FFFF
-    is_last_of_owner = np.append(np.diff(owners) != 0, True)
-    is_last_of_increment = is_last_of_owner.copy()
-    for column in increment_keys:
-        is_last_of_increment[:-1] |= np.diff(column[order]) != 0
-    ends = np.flatnonzero(is_last_of_increment) + 1
-    starts = np.append(0, ends[:-1])
-    owner_ends = np.flatnonzero(is_last_of_owner) + 1
-    held_counts = np.maximum(owner_ends[np.searchsorted(owner_ends, ends)] - starts, EQUAL_ROW_COUNT)
-    by_priority = np.argsort((held_counts << 32) - order[starts])
-    is_increment_kept = np.zeros(len(starts), np.bool_)
-    is_increment_kept[by_priority] = np.cumsum((ends - starts)[by_priority]) <= kept_count
-    is_kept = np.zeros(len(rows), np.bool_)
-    is_kept[order] = np.repeat(is_increment_kept, ends - starts)
-    return is_kept
+    """An increment is the consecutive rows of an owner with one key. It sorts runs of those, which are fewer."""
+    columns = _copy_columns(rows, ("owner_index", "sequence", "time_ms"))
+    run_ends = _find_run_ends(columns)
+    run_sizes, columns = np.diff(run_ends, prepend=0), columns.take(run_ends - 1, axis=1)
+    order = np.sort((columns[0] << 32) + np.arange(len(run_ends))) & 0xFFFF_FFFF  # Unique, so any sort gives one order.
+    columns, row_ends = columns.take(order, axis=1), np.cumsum(run_sizes[order])
+    ends, owner_ends = _find_run_ends(columns), _find_run_ends(columns[:1])
+    run_counts, sizes = np.diff(ends, prepend=0), np.diff(row_ends[ends - 1], prepend=0)
+    owner_row_ends = np.repeat(row_ends[owner_ends - 1], np.diff(owner_ends, prepend=0))
+    held_counts = np.maximum((owner_row_ends - row_ends)[ends - 1] + sizes, EQUAL_ROW_COUNT)
+    by_priority = np.argsort((held_counts << 32) - order[ends - run_counts])
+    is_increment_kept = np.zeros(len(ends), np.bool_)
+    is_increment_kept[by_priority] = np.cumsum(sizes[by_priority]) <= kept_count
+    is_kept = np.zeros(len(order), np.bool_)
+    is_kept[order] = np.repeat(is_increment_kept, run_counts)
+    return np.repeat(is_kept, run_sizes)

@@ -22,6 +22,7 @@ from fedbandit.coordinator.state.commands import (
     Command,
     EndSession,
     Merge,
+    MergeBlock,
     PublishEstimates,
     PublishReleasedEstimates,
     ReportEstimatorFailure,
@@ -31,12 +32,15 @@ from fedbandit.coordinator.state.commands import (
     ReportSettings,
     Resend,
     Reserve,
+    ReserveBlock,
     StartSession,
     Tick,
 )
-from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, Contact, CoordinatorState
+from fedbandit.coordinator.state.contacts import apply_contacts
+from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, CoordinatorState
 from fedbandit.coordinator.state.logged_time import to_milliseconds
 from fedbandit.coordinator.state.time_correction import record_elapsed_time
+from fedbandit.coordinator.state.upload_blocks import apply_merge_block, apply_reserve_block
 from fedbandit.coordinator.state.uploads import apply_merge, apply_resend, apply_reserve
 from fedbandit.coordinator.users.sessions import apply_session_command
 from fedbandit.protocol.view import Section, ViewVersion
@@ -69,6 +73,10 @@ class CoordinatorMachine:
                 apply_reserve(state, command)
             elif type(command) is Merge:
                 apply_merge(state, command)
+            elif type(command) is ReserveBlock:
+                apply_reserve_block(state, command)
+            elif type(command) is MergeBlock:
+                apply_merge_block(state, command)
             elif isinstance(command, Resend):
                 apply_resend(state, command)
             elif isinstance(command, Tick):
@@ -122,24 +130,7 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     if tick.new_catalogue_tags is not None and not state.keeps_store_history:
         state.keeps_store_history = True
         mark_released_restore(state)
-    contacts, time_ms = state.contacts, state.time_ms
-    first = Contact(time_ms, tick.catalogue_revision, first_time_ms=time_ms if state.keeps_store_history else 0)
-    for store_id in tick.contacted_store_ids:
-        contacts[store_id] = replace(
-            contacts.get(store_id, first), time_ms=time_ms, catalogue_revision=tick.catalogue_revision
-        )
-    for store_id, tag in (tick.new_catalogue_tags or {}).items():
-        if (previous := contacts.get(store_id)) is not None:
-            contacts[store_id] = replace(previous, catalogue_tag=tag, tag_revision=state.catalogue_revision)
-    for store_id, flag in tick.new_exhaustion_flags.items():
-        if (previous := contacts.get(store_id)) is not None:
-            contacts[store_id] = replace(previous, is_budget_exhausted=flag)
-    for store_id, version in tick.new_client_versions.items():
-        if (previous := contacts.get(store_id)) is not None:
-            contacts[store_id] = replace(previous, client_version=version)
-    for store_id, own_budget in tick.new_own_budgets.items():
-        if (previous := contacts.get(store_id)) is not None:
-            contacts[store_id] = replace(previous, own_budget=own_budget)
+    apply_contacts(state, tick)
     if tick.is_leader:
         state.leader_name = tick.replica_name
     for store_id, token_hash in tick.first_used_tokens.items():

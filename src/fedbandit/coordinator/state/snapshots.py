@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState
 from fedbandit.coordinator.state.migrations import FIRST_FORMAT_VERSION, migrate_evidence, migrate_header
@@ -14,7 +15,7 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Section, TotalsRow
 from fedbandit.replication.state_machine import READABLE_VERSIONS, check_format_version
 
-STORES_PER_PART = 2_000
+STORES_PER_PART = 1_000
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):
@@ -54,13 +55,12 @@ def capture_state(state: CoordinatorState) -> Iterator[bytes]:
     return itertools.chain(
         [encode_message(_Header(state.cluster_version, remainder, len(segments))), bytes(state.evidence)],
         map(encode_message, segments),
-        _encode_stores(list(state.accounts.values()), state.contacts.copy()),
+        _encode_stores(iter(state.accounts.copy().values()), state.contacts.copy()),
     )
 
 
-def _encode_stores(accounts: list[Account], contacts: dict[str, Contact]) -> Iterator[bytes]:
-    for start in range(0, len(accounts), STORES_PER_PART):
-        part = accounts[start : start + STORES_PER_PART]
+def _encode_stores(accounts: Iterator[Account], contacts: dict[str, Contact]) -> Iterator[bytes]:
+    while part := list(itertools.islice(accounts, STORES_PER_PART)):
         yield encode_message(_Stores(part, [contacts.get(account.store_id) for account in part]))
 
 
@@ -77,6 +77,7 @@ def restore_state(parts: Sequence[memoryview]) -> CoordinatorState:
         state, segment_fields = migrate_header(encoded_header)
         segments, encoded_stores = [_Segment(*fields) for fields in segment_fields], others
         state.flushed_evidence = migrate_evidence(evidence)
+    state.accounts = AccountTable()
     for saved in segments:
         segment = state.ensure_segment(saved.name)
         segment.estimates = Section.from_bytes(saved.estimates)

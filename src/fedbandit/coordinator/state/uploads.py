@@ -1,14 +1,15 @@
 """Reserve and merge: the two commands that a store can cause. A resend is a sequence of both.
 
 Each has a pure check and a mutation. A check returns the retained grant if the command has already taken effect,
-a refusal if it cannot, and the store's account if it can. Every replica runs them for every exchange on its one thread,
-so they avoid calls where a comparison does (journal/design/storm-throughput.md).
+a refusal if it cannot, and the store's account if it can. `upload_blocks` repeats their common case in
+columns, so a new rule belongs there too, if only to exclude its case.
 """
 
 from msgspec.structs import replace
 
 from fedbandit.coordinator.restore import reused_sequences
 from fedbandit.coordinator.restore.resend_times import record_early_resend
+from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import MAX_GAP_COUNT, RETAINED_GAP_COUNT, Account, RetainedGrant
 from fedbandit.coordinator.state.commands import Merge, Resend, Reserve
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, PendingIncrement
@@ -39,9 +40,13 @@ CheckResult = Account | RetainedGrant | Refusal
 
 def authenticate_store(state: CoordinatorState, store_id: str, token_hash: bytes) -> Account | None:
     account = state.accounts.get(store_id)
-    if account is None or (token_hash != account.token_hash and token_hash != account.previous_token_hash):
-        return None
-    return account
+    return account if account is not None and account.accepts_token(token_hash) else None
+
+
+def authenticate_settings(state: CoordinatorState, store_id: str, token_hash: bytes) -> Account | None:
+    """Like `authenticate_store`, but see `AccountTable.settings`."""
+    account = state.accounts.get_settings(store_id)
+    return account if account is not None and account.accepts_token(token_hash) else None
 
 
 def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
@@ -120,7 +125,7 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
     state.accounts[granted.store_id] = granted
     if not is_exempt:
         is_keyless_store = command.has_keyless is not False and not granted.has_customer_keys
-        _record_spending(
+        record_spending(
             state, command.cost if is_keyless_store else granted.period_limit // granted.max_increment_count
         )
 
@@ -171,7 +176,7 @@ def apply_merge(state: CoordinatorState, command: Merge) -> None:
     if keyless_share < 1.0 and not account.has_customer_keys:
         account = state.accounts[account.store_id] = replace(account, has_customer_keys=True)
         if command.keyless_count:  # Its reservation was taken for the spending of a store without keys.
-            _record_spending(state, -command.count_cost - command.sum_cost)
+            record_spending(state, -command.count_cost - command.sum_cost)
     start_ms, end_ms = command.evidence_start_ms, command.evidence_end_ms
     if end_ms > state.logged_time.time_ms:
         end_ms = state.logged_time.time_ms
@@ -267,7 +272,7 @@ def _check_reused_sequence(state: CoordinatorState, reserve: Reserve, merge: Mer
     granted = check_reserve(state, replace(reserve, sequence=account.granted_sequence + 1))
     if isinstance(granted, Account):
         granted = replace(granted, grants=(replace(granted.grants[-1], sequence=sequence),))
-        granted = check_merge(replace(state, accounts={account.store_id: granted}), merge)
+        granted = check_merge(replace(state, accounts=AccountTable([granted])), merge)
     return granted if isinstance(granted, Account) else _build_conflict_refusal(state, account, sequence)
 
 
@@ -346,7 +351,7 @@ def _is_merged_without_digest(state: CoordinatorState, command: Merge) -> bool:
     return contains_sequence(omit_merged_gaps(ranges) if state.log_format_version >= 5 else ranges, command.sequence)
 
 
-def _record_spending(state: CoordinatorState, cost: int) -> None:
+def record_spending(state: CoordinatorState, cost: int) -> None:
     spending, hour = state.granted_cost_by_hour, (state.logged_time.time_ms - state.created_ms) // HOUR_MS
     total = spending.get(hour, 0) + cost
     if abs(total) > MAX_LIFETIME_COST:

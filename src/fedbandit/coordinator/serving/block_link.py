@@ -1,0 +1,214 @@
+"""An ingress worker's side of blocks: it packs the common requests into columns, and encodes their replies.
+
+Invariant: a store gets the same bytes as from `store_api.answer_request` and `issue_ticket` on the block's state.
+"""
+
+import asyncio
+import functools
+import math
+import struct
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from fedbandit.coordinator.serving.block_messages import (
+    DECLINED,
+    DOWNLOAD,
+    REPLY_RECORD,
+    REQUEST_RECORD,
+    RESERVE,
+    UPLOAD,
+    ReplyBlock,
+    RequestBlock,
+    SharedView,
+)
+from fedbandit.coordinator.serving.held_downloads import complete_ticket
+from fedbandit.coordinator.serving.store_api import StoreRequest
+from fedbandit.coordinator.serving.witnesses import sign_witness
+from fedbandit.coordinator.state.commands import Merge, Reserve
+from fedbandit.coordinator.state.upload_blocks import pack_merge, pack_reserve
+from fedbandit.protocol import messages
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.view import KnownSections, Section, View, ViewVersion
+from fedbandit.server.core_link import LocalCoreLink
+from fedbandit.server.hold_messages import TICKET_STATUS, HoldTicket
+from fedbandit.server.http import CONTINUE_STATUS, Respond, Response
+from fedbandit.server.shared_ranges import mark_shared_range
+
+_NO_WITNESS = (0, 0, 0, 0)
+
+Models = dict[str, Section]
+"""By segment. It is replaced, never mutated, so an open block keeps the models that it has named."""
+
+
+def fits_block(request: StoreRequest) -> bool:
+    command = request.command
+    if type(command) is Reserve:
+        return not command.granted_epoch
+    return command is None or (type(command) is Merge and not command.envelope)
+
+
+def build_block(requests: Sequence[StoreRequest], models: Models) -> RequestBlock:
+    records, reserves, merges, noised_values = [], [], [], []
+    offer_ids: list[str] = []
+    decision_counts: list[int] = []
+    group_indexes: dict[bytes, int] = {}
+    for request in requests:
+        command, known = request.command, request.known
+        if type(command) is Reserve:
+            reserves.append(pack_reserve(command))
+            grant = command.digest, command.cost, command.sequence
+            records.append(REQUEST_RECORD.pack(request.token_hash, *grant, *_NO_WITNESS, 0, RESERVE, False, b""))
+            continue
+        assert known is not None
+        kind, grant = DOWNLOAD, (b"", 0, 0)
+        if type(command) is Merge:
+            merges.append(pack_merge(command))
+            offer_ids += command.offer_ids
+            decision_counts += command.decision_counts
+            noised_values.append(command.noised_values)
+            kind, grant = UPLOAD, (command.digest, 0, command.sequence)
+        group_index = group_indexes.setdefault(_encode_group(request, known), len(group_indexes))
+        profile = known.profile_tag is not None, known.profile_tag or b""
+        records.append(
+            REQUEST_RECORD.pack(request.token_hash, *grant, *_combine_witnesses(known), group_index, kind, *profile)
+        )
+    return RequestBlock(
+        [request.store_id for request in requests],
+        b"".join(records),
+        list(group_indexes),
+        b"".join(reserves),
+        b"".join(merges),
+        offer_ids,
+        struct.pack(f"<{len(decision_counts)}I", *decision_counts),
+        b"".join(noised_values),
+        {name: model.tag for name, model in models.items()},
+    )
+
+
+def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: Models) -> Iterator[Response | None]:
+    """Yield None for a declined request. `models` includes the block's new ones."""
+    views = {index: _insert_model(shared, models) for index, shared in block.views.items()}
+    for request, values in zip(requests, REPLY_RECORD.iter_unpack(block.replies), strict=True):
+        sequence, digest, *counts, next_grant_ms, increment_count, max_count, epoch, position, view_index = values
+        if view_index == DECLINED:
+            yield None
+            continue
+        earlier_grant = block.grants_before_restore.get(request.store_id)
+        ledger = messages.Ledger(
+            sequence,
+            digest if sequence else b"",
+            *counts,
+            next_grant_ms / 1000,  # type: ignore[call-arg]
+            increment_count,
+            max_count,
+            earlier_grant,
+            0 if earlier_grant is None else block.sequence_bound,
+        )
+        if request.known is None:
+            yield Response(200, encode_message(messages.Grant(sequence, digest, block.version, ledger)))
+            continue
+        shared, model = views[view_index]
+        if isinstance(shared, HoldTicket):
+            yield complete_ticket(shared, request)
+            continue
+        witness = sign_witness(
+            block.witness_key, request.store_id, block.version, block.change_count, ledger.merged_count
+        )
+        view = replace(shared, witness=witness)
+        if request.command is None:
+            body = encode_message(messages.ViewReply(view, ledger, request.held_s))
+        else:
+            acknowledgement = messages.Acknowledgement(sequence, digest, ViewVersion(epoch, position))
+            body = encode_message(messages.UploadReply(acknowledgement, view, ledger))
+        yield Response(200, body) if model is None else mark_shared_range(Response(200, body), model.encoded, model.tag)
+
+
+def _encode_group(request: StoreRequest, known: KnownSections) -> bytes:
+    """The core compares the witnesses and the profile's tag in columns. Of the times, only their order matters."""
+    if (hold := request.hold) is not None:
+        hold = messages.Hold(int(request.held_s < hold.timeout_s), int(request.held_s < hold.estimates_delay_s))
+    return encode_message(
+        replace(
+            request,
+            store_id="",
+            token_hash=b"",
+            command=None,
+            known=replace(known, witness=None, notice_witness=None, profile_tag=None),
+            hold=hold,
+            held_s=0.0,
+            estimates_delay_s=math.inf if request.held_s < request.estimates_delay_s else 0.0,
+        )
+    )
+
+
+def _combine_witnesses(known: KnownSections) -> tuple[int, ...]:
+    witnesses = [
+        (*witness.version, witness.change_count, witness.merged_count)
+        for witness in (known.witness, known.notice_witness)
+        if witness is not None
+    ]
+    if len(witnesses) == 2 and witnesses[0][0] == witnesses[1][0]:
+        return tuple(map(max, *witnesses))
+    return max(witnesses, default=_NO_WITNESS)
+
+
+def _insert_model(shared: SharedView, models: Models) -> tuple[View | HoldTicket, Section | None]:
+    if shared.view is None:
+        assert shared.ticket is not None
+        return shared.ticket, None
+    if shared.model_segment is None:
+        return shared.view, None
+    model = models[shared.model_segment]
+    return replace(shared.view, estimates=model.encoded), model
+
+
+class BlockLink(LocalCoreLink):
+    def __init__(self, core_pid: int, worker_count: int = 1, min_block_size: int = 1) -> None:
+        super().__init__(core_pid, worker_count, min_block_size)
+        self._requests: list[StoreRequest] = []
+        self._callbacks_by_index: list[Respond] = []
+        self._blocked_count = 0
+        """The requests that wait here or in a block, without one for each block, which the base class counts."""
+        self._models: Models = {}
+
+    def forward(self, request: object, respond: Respond, *, reports_hold: bool = False) -> None:
+        if type(request) is not StoreRequest or not fits_block(request):  # The core holds only masked uploads.
+            super().forward(request, respond, reports_hold=reports_hold)
+            return
+        if not self._requests:
+            asyncio.get_running_loop().call_soon(self._send_requests)
+        self._requests.append(request)
+        self._callbacks_by_index.append(respond)
+        self._blocked_count += 1
+
+    def get_queue_length(self) -> int:
+        return super().get_queue_length() + self._blocked_count
+
+    def _send_requests(self) -> None:
+        requests, callbacks = self._requests, self._callbacks_by_index
+        self._requests, self._callbacks_by_index = [], []
+        if len(requests) < self.min_block_size:
+            self._blocked_count -= len(requests)
+            for request, respond in zip(requests, callbacks, strict=True):
+                super().forward(request, respond)
+        else:
+            self._blocked_count -= 1
+            receive_response = functools.partial(self._receive_response, requests, callbacks, self._models)
+            super().forward(build_block(requests, self._models), receive_response)
+
+    def _receive_response(
+        self, requests: list[StoreRequest], callbacks: list[Respond], models: Models, response: Response
+    ) -> None:
+        self._blocked_count -= len(requests) - 1
+        replies: Iterable[Response | None] = [None if response.status == CONTINUE_STATUS else response] * len(requests)
+        if response.status == TICKET_STATUS:
+            block = decode_message(response.body, ReplyBlock)
+            if block.new_models:
+                models, self._models = models | block.new_models, self._models | block.new_models
+            replies = encode_replies(requests, block, models)
+        for request, respond, reply in zip(requests, callbacks, replies, strict=True):
+            if reply is None:
+                super().forward(request, respond)
+            else:
+                respond(reply)
