@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import re
 from datetime import date
 
 import pytest
@@ -33,7 +34,10 @@ class Window:
         self.browser.get(self.chain.deployment.admin_config.replica_urls[self.replica_index].rstrip("/") + path)
 
     def read_text(self, selector="main"):
-        return self.browser.find_element(By.CSS_SELECTOR, selector).text
+        """One script, because a refresh can replace an element between two commands."""
+        text = self.browser.execute_script("return document.querySelector(arguments[0])?.innerText", selector)
+        assert text is not None, f"{self.browser.current_url} lacks {selector}: {self.read_text('body')}"
+        return re.sub(r"[ \t]*\n\s*", "\n", text).replace("\t", " ").strip()
 
     def list_elements(self, selector):
         return self.browser.find_elements(By.CSS_SELECTOR, selector)
@@ -169,7 +173,7 @@ def test_editor_chooses_a_sheet_and_applies_a_workbook(chain, windows):
     assert "each have a table" in eve.read_text("#errors")
     eve.fill_fields(sheet="march")
     upload_workbook()
-    assert "0042 name Fig, value 2.5, end 2090-03-02T00:00:00Z" in eve.read_text("#preview")
+    assert "0042 name Fig, value 2.5, end 2090-03-01 UTC" in eve.read_text("#preview")
     eve.submit_form("Apply the flyer")
     assert "800 redemptions" in eve.read_text("#catalogue")
     assert [each.user for each in chain.admin.get_changes(id="0042")] == ["eve"]
@@ -224,9 +228,9 @@ def test_campaign_and_user_forms_survive_a_leader_change_and_a_lost_quorum(chain
         ada.fill_fields(name=MARKUP, role="editor")
         chain.cluster.kill_replica(leader)
         eda.submit_form("Save")
-        assert "until 2090-02-01 00:00 UTC" in eda.read_text("#campaign")
+        assert "until 2090-01-31 UTC" in eda.read_text("#campaign")
         eve.submit_form("Save")
-        assert "Changed meanwhile to: 2090-02-01 00:00 UTC" in eve.read_text("#campaign")
+        assert "Changed meanwhile to: 2090-01-31 UTC" in eve.read_text("#campaign")
 
         chain.cluster.kill_replica(eve.replica_index)
         for path in (DASHBOARD_STORES_PATH, paths.CHANGES, paths.CAMPAIGN):
@@ -241,7 +245,7 @@ def test_campaign_and_user_forms_survive_a_leader_change_and_a_lost_quorum(chain
         chain.cluster.wait_until_ready()
         eve.submit_form("Save")
         eda.submit_form("Submit again")
-        assert "Changed meanwhile to: 2091-02-01 00:00 UTC" in eda.read_text("#campaign")
+        assert "Changed meanwhile to: 2091-01-31 UTC" in eda.read_text("#campaign")
         assert [each.user for each in chain.admin.get_changes(action="set_campaign")] == ["eda", "eve"]
 
         ada.submit_form("Submit again")

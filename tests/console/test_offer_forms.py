@@ -4,6 +4,7 @@ import html
 import itertools
 import re
 import zlib
+from zoneinfo import ZoneInfo
 
 import pytest
 from hypothesis import given
@@ -70,7 +71,7 @@ def test_form_sets_a_payload_and_a_local_date(chain):
     fields = {"offer_id": "local", "name": "L", "value": "1", "payload": " a\r\nb", "end": "2090-07-01"}
     page = chain.client.post(paths.OFFER, open_offer(chain) | fields | {"time_zone": "local"})
     text = chain.client.get(page.headers["location"]).text
-    assert "local_end_s 2090-07-02T00:00:00 local" in text and "until 2090-07-02 00:00 local" in text
+    assert "end 2090-07-01 local" in text and "until 2090-07-01 local" in text
     assert find_offer(chain, "local").payload == " a\nb"
 
 
@@ -171,7 +172,8 @@ def test_caps_are_set_shown_and_removed(chain):
     assert "print_cap 12000, redemption_cap 1" in text
     text = chain.client.get(f"{paths.OFFERS}?search=capped").text
     assert "<div>12,000 prints</div><div>1 redemption</div>" in text
-    assert "must be from 1 to" in chain.client.post(paths.OFFER, open_offer(chain, "capped") | {"print_cap": "0"}).text
+    text = chain.client.post(paths.OFFER, open_offer(chain, "capped") | {"print_cap": "0"}).text
+    assert "must be from 1 to" in text and re.findall(r'name="(\w+)"[^>]* aria-invalid', text) == ["print_cap"]
     preview = upload_flyer(chain, write_workbook([["offer_id", "Print cap"], ["capped", Styled(15_000, "#,##0")]]))
     assert "print_cap 12000 -&gt; 15000" in preview.text
     assert chain.client.post(paths.OFFER, open_offer(chain, "capped") | {"print_cap": ""}).status == 303
@@ -184,11 +186,15 @@ def test_form_has_every_column_of_a_flyer(chain):
     }
 
 
-@given(time_s=st.integers(10**8, 10**10), duration_s=st.integers(0, 180 * 86_400), is_local=st.booleans())
+@given(
+    time_s=st.integers(10**8, 10**10) | st.integers(10**3, 10**5).map(lambda day: day * 86_400),
+    duration_s=st.integers(0, 180 * 86_400),
+    is_local=st.booleans(),
+)
 def test_shown_dates_and_durations_are_read_back(time_s, duration_s, is_local):
     times_s = (None, time_s) if is_local else (time_s, None)
-    cells = {"end": format_date(*times_s), "outcome_window_s": format_exact_duration(duration_s)}
-    offer = parse_offer_cells({"offer_id": "a", "name": "A", "value": "1"} | cells)
+    cells = {"end": format_date(*times_s, is_end=True), "outcome_window_s": format_exact_duration(duration_s)}
+    offer = parse_offer_cells({"offer_id": "a", "name": "A", "value": "1"} | cells, None, ZoneInfo("Asia/Tokyo"))
     assert (offer.end_s, offer.local_end_s, offer.outcome_window_s) == (*times_s, duration_s)
 
 
@@ -201,7 +207,7 @@ def test_shown_dates_and_durations_are_read_back(time_s, duration_s, is_local):
             {"tags": ("a", "b"), "store_ids": ("7",), "segments": ("c",)},
             "stores tagged a or b and store 7, within segment c",
         ),
-        ({"store_ids": ("x",) * 1_021}, f"stores {'x, ' * 19}x and 1,001 more"),
+        ({"store_ids": ("x",) * 1_021}, f"stores {'x, ' * 9}x and 1,011 more"),
     ],
 )
 def test_limited_offer_says_where_it_is_served(fields, expected):

@@ -57,7 +57,7 @@ def test_campaign_form_shows_another_users_dates_before_it_overwrites_them(chain
     fields = open_form(chain, paths.CAMPAIGN) | {"end": "2092-01-01"}
     chain.run_command("offers", "set-campaign", "--start", "2020-01-01", "--end", "2093-01-01")
     page = chain.client.post(paths.CAMPAIGN, fields)
-    assert page.status == 409 and "Changed meanwhile to: <bdi>2093-01-02 00:00 UTC" in page.text
+    assert page.status == 409 and "Changed meanwhile to: <bdi>2093-01-01 UTC" in page.text
     assert get_period(chain)[1] == to_time_s(2093, 1, 2)
     assert chain.client.post(paths.CAMPAIGN, read_form(page, paths.CAMPAIGN)).status == 303
     assert get_period(chain) == (to_time_s(2020, 1, 1), to_time_s(2092, 1, 2), True)
@@ -69,7 +69,7 @@ def test_campaign_form_shows_another_users_dates_before_it_overwrites_them(chain
         ({"end": "1999-01-01"}, "is not after the start"),
         ({"end": "01/02/2090"}, "is ambiguous"),
         ({"end": "2090-01-01", "time_zone": "local"}, "only an offer&#39;s dates can be local"),
-        ({"start": "2089-01-01"}, "no store would serve any offer until 2089-01-01 00:00 UTC"),
+        ({"start": "2089-01-01"}, "no store would serve any offer before 2089-01-01 UTC"),
         ({"start": "2019-01-01", "end": "2021-01-01"}, "that end has passed"),
     ],
 )

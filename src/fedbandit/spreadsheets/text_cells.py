@@ -61,8 +61,10 @@ def split_identifiers(text: str) -> tuple[str, ...]:
     return tuple(identifiers)
 
 
-def format_identifiers(identifiers: Iterable[str]) -> str:
-    return "|".join('"' + each.replace('"', '""') + '"' if _LIST_SYNTAX.search(each) else each for each in identifiers)
+def format_identifiers(identifiers: Iterable[str], separator: str = "|") -> str:
+    return separator.join(
+        '"' + each.replace('"', '""') + '"' if _LIST_SYNTAX.search(each) else each for each in identifiers
+    )
 
 
 def escape_formula(cell: object) -> object:

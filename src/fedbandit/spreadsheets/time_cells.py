@@ -18,6 +18,7 @@ _TIMESTAMP = re.compile(
     re.IGNORECASE,
 )
 _LOCAL_SUFFIX = re.compile(r" local( time)?$", re.IGNORECASE)
+_UTC_DATE = re.compile(r"([^:]+) UTC", re.IGNORECASE)
 _NUMERIC_DATE = re.compile(r"(\d{1,4})([-/.]) ?(\d{1,2})\2 ?(\d{1,4})")
 _MONTH_NAME_FORMATS = [
     f"{weekday}{day_and_month} {year}"
@@ -50,7 +51,7 @@ class TimeParser:
         if not text:
             return None, None
         text, suffix_count = _LOCAL_SUFFIX.subn("", text)
-        has_offset = (match := _TIMESTAMP.fullmatch(text)) is not None and match["offset"] is not None
+        has_offset = _UTC_DATE.fullmatch(text) or ((match := _TIMESTAMP.fullmatch(text)) and match["offset"])
         if suffix_count and has_offset:
             raise ValueError("has both an offset and the word local; remove one")
         is_local = suffix_count or (self._time_zone is LOCAL_TIME and not has_offset)
@@ -58,6 +59,8 @@ class TimeParser:
         return (None, time_s) if is_local else (time_s, None)
 
     def _parse_time_s(self, text: str, date_offset: timedelta, time_zone: tzinfo) -> float:
+        if utc_date := _UTC_DATE.fullmatch(text):
+            text, time_zone = utc_date[1], UTC
         match = _TIMESTAMP.fullmatch(text)
         day = self._parse_date(match["date"] if match else text)
         if not 1971 <= day.year <= 4999:

@@ -49,9 +49,9 @@ def _build_change(state: CoordinatorState, submitted: Mapping[str, str]) -> SetC
     start_s, end_s = parse_period(edits.get("start", ""), edits.get("end", ""), None, time_zone)
     start_s, end_s = start_s or catalogue.campaign_start_s, end_s if "end" in edits else catalogue.campaign_end_s
     if end_s is not None and end_s <= start_s:
-        raise InputError(f"the end, {format_date(end_s)}, is not after the start, {format_date(start_s)}")
+        raise InputError(f"the end, {format_date(end_s, is_end=True)}, is not after the start, {format_date(start_s)}")
     if not (start_s <= time_s and (end_s is None or time_s < end_s)) and "is_confirmed" not in submitted:
-        period = f"until {format_date(start_s)}" if time_s < start_s else "any more, because that end has passed"
+        period = f"before {format_date(start_s)}" if time_s < start_s else "any more, because that end has passed"
         raise _UnconfirmedStopError(f"no store would serve any offer {period}; tick the box to confirm that")
     return SetCampaign(start_s, end_s, limits_offers=True)
 
@@ -60,11 +60,15 @@ def _render_form(
     coordinator: Coordinator, request: HttpRequest, submitted: Mapping[str, str], error: RejectedFormError | None = None
 ) -> Response:
     state = coordinator.state
-    texts = {"start": format_date(state.catalogue.campaign_start_s), "end": format_date(state.catalogue.campaign_end_s)}
+    catalogue, message = state.catalogue, error.refusal.message if error else ""
+    texts = {
+        "start": format_date(catalogue.campaign_start_s),
+        "end": format_date(catalogue.campaign_end_s, is_end=True),
+    }
     values: dict[str, Any] = {
-        "fields": build_fields(texts, submitted),
+        "fields": build_fields(texts, submitted, message),
         "time_zone": submitted.get("time_zone", "UTC"),
-        "message": error.refusal.message if error else "",
+        "message": message,
         "needs_confirmation": error is not None and isinstance(error.__cause__, _UnconfirmedStopError),
         "basis": build_basis_fields(state.change_position),
         "is_refreshed": False,

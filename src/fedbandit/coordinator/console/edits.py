@@ -21,6 +21,7 @@ class Field(NamedTuple):
     has_changed: bool
     """Whether `current_text` differs from what the submitted form showed."""
     is_multiline: bool
+    is_invalid: bool
 
 
 def read_edits(submitted: Mapping[str, str], names: Iterable[str], *, is_new: bool = False) -> dict[str, str]:
@@ -36,13 +37,15 @@ def read_time_zone(submitted: Mapping[str, str]) -> tzinfo:
     return load_time_zone(submitted.get("time_zone", "").strip() or "UTC")
 
 
-def build_fields(texts: Mapping[str, str], submitted: Mapping[str, str]) -> dict[str, Field]:
-    """A browser drops the line breaks from a single-line field, which must not count as an edit."""
+def build_fields(texts: Mapping[str, str], submitted: Mapping[str, str], error: str) -> dict[str, Field]:
+    """`error` can start with the name of the invalid field."""
     fields, edits = {}, read_edits(submitted, texts)
     for name, text in texts.items():
+        # A browser drops the line breaks from a single-line field, which must not count as an edit.
         current = _normalize_line_breaks(text) if name in MULTILINE_NAMES else " ".join(text.splitlines())
         has_changed = _normalize_line_breaks(submitted.get(f"shown_{name}", current)) != current
-        fields[name] = Field(name, current, edits.get(name, current), has_changed, name in MULTILINE_NAMES)
+        is_invalid = error.startswith(f"{name} ")
+        fields[name] = Field(name, current, edits.get(name, current), has_changed, name in MULTILINE_NAMES, is_invalid)
     return fields
 
 

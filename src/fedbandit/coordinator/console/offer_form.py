@@ -13,7 +13,7 @@ from fedbandit.coordinator.admin.handlers import check_key, parse_query
 from fedbandit.coordinator.audit.reports import AuditQuery, convert_entry, select_entries
 from fedbandit.coordinator.console.edits import build_fields, read_edits, read_time_zone
 from fedbandit.coordinator.console.forms import Form
-from fedbandit.coordinator.console.offer_texts import format_date, format_exact_duration
+from fedbandit.coordinator.console.offer_texts import format_cells
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.submissions import (
     RejectedFormError,
@@ -68,20 +68,9 @@ def _find_offer(coordinator: Coordinator, offer_id: str) -> Offer:
     return offers[offer_id]
 
 
-def _format_cells(offer: Offer) -> dict[str, str]:
-    cells = {
-        name: ""
-        if value is None
-        else format_exact_duration(value)
-        if name.endswith("_s") and isinstance(value, int | float)
-        else str(value)
-        for name, value in describe_offer(offer).items()
-    }
-    dates = {
-        "start": format_date(offer.start_s, offer.local_start_s),
-        "end": format_date(offer.end_s, offer.local_end_s),
-    }
-    return cells | dates | ({} if offer.offer_id else {"value": ""})
+def _format_texts(offer: Offer) -> dict[str, str]:
+    texts = {name: "" if value is None else str(value) for name, value in format_cells(offer).items()}
+    return texts if offer.offer_id else texts | {"value": ""}
 
 
 async def _render_form(
@@ -94,11 +83,12 @@ async def _render_form(
 ) -> Response:
     state = coordinator.state
     position, trail = state.change_position, state.audit_trail
-    fields = build_fields(_format_cells(_find_offer(coordinator, edited_id) if edited_id else Offer("")), submitted)
+    offer = _find_offer(coordinator, edited_id) if edited_id else Offer("")
     entries = await select_entries(trail, AuditQuery(id=edited_id, limit=SHOWN_CHANGE_COUNT)) if edited_id else []
     values: dict[str, Any] = {
         "edited_id": edited_id,
-        "fields": fields,
+        "fields": build_fields(_format_texts(offer), submitted, message),
+        "segment_names": state.list_populated_segments(),
         "time_zone": submitted.get("time_zone", "UTC"),
         "message": message,
         "entries": [convert_entry(each, edited_id) for each in reversed(entries)],

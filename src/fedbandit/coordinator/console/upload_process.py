@@ -10,6 +10,7 @@ import sys
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.coordinator.console.offer_texts import format_cells
 from fedbandit.coordinator.console.uploads import Upload, name_fields
 from fedbandit.coordinator.holdout.assignment import decode_blocks
 from fedbandit.coordinator.holdout.comparison import Comparison, compare_groups, describe_omitted_stores
@@ -39,7 +40,7 @@ class FlyerJob(msgspec.Struct, frozen=True, tag=True):
     def run(self) -> "UploadResult":
         file, options = self.upload.file, self.upload.build_options()
         offers, copied_fields = readers.read_offer_updates(file, options, self.catalogue.offers)
-        plan = plan_import(offers, self.catalogue, retires_others=self.retires_others)
+        plan = plan_import(offers, self.catalogue, retires_others=self.retires_others, describe=format_cells)
         return UploadResult(replace(plan.change, copied_fields=copied_fields), plan.differences)
 
 

@@ -1,6 +1,6 @@
 """The difference between a list of offers and the catalogue."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
@@ -38,15 +38,21 @@ def describe_offer(offer: Offer) -> dict[str, object]:
     }
 
 
-def plan_import(offers: Sequence[Offer], catalogue: Catalogue, *, retires_others: bool) -> OfferImport:
+def plan_import(
+    offers: Sequence[Offer],
+    catalogue: Catalogue,
+    *,
+    retires_others: bool,
+    describe: Callable[[Offer], dict[str, object]] = describe_offer,
+) -> OfferImport:
     listed = {offer.offer_id: offer for offer in catalogue.offers}
     differences = []
     for offer in offers:
-        old, fields = listed.pop(offer.offer_id, None), describe_offer(offer)
+        old, fields = listed.pop(offer.offer_id, None), describe(offer)
         if old is None:
             details = [f"{name} {value}" for name, value in fields.items() if name != "offer_id" and value is not None]
         else:
-            changed = {name: value for name, value in describe_offer(old).items() if value != fields[name]}
+            changed = {name: value for name, value in describe(old).items() if value != fields[name]}
             details = [
                 f"{name} {_format_cell(value)} -> {_format_cell(fields[name])}" for name, value in changed.items()
             ]
