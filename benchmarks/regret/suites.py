@@ -54,6 +54,7 @@ class Group:
 
 CHAINS, STANDARD = [RANDOM_CHAIN_NAME], list(STANDARD_SCENARIOS)
 OTHER_MATCHES = [f"matches-{name}" for name in ("useless", "reversed", "weak", "by-offer", "labels", "weekly", "thin")]
+CAPS = ["caps", "caps-small", "caps-weekly", "caps-no-contexts"]
 GROUPS = {
     "standard": Group(STANDARD, range(3), targets={"federated@0.3.0": 0.9}),
     "chains": Group(CHAINS, range(48), targets={"federated@0.3.0": 0.9}),
@@ -82,6 +83,8 @@ GROUPS = {
     "late-campaigns": Group([CAMPAIGN_NAME], range(8), LATE),
     "large-campaigns": Group([CAMPAIGN_NAME], range(4), store_count=12_000),
     "large-late-campaigns": Group([CAMPAIGN_NAME], range(4), LATE, 12_000),
+    "caps": Group(CAPS, range(1, 4), store_count=600),
+    "late-caps": Group(CAPS, range(1, 4), LATE, 600),
     "stress": Group(list(STRESS_SCENARIOS), range(1)),
     "half-year": Group(["half-year"], range(1)),
     "keyless": Group(CHAINS, range(48), {"keyed_share": 0.0}),

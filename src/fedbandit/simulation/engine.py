@@ -13,6 +13,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.protocol.clock import HOUR_S
+from fedbandit.simulation.attainable_value import compute_attainable_values, settle_caps
 from fedbandit.simulation.compilation import compile_kernel
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE, get_outcome_window_s
 from fedbandit.simulation.outcomes import create_streams, draw_batch_redemptions
@@ -102,7 +103,7 @@ class Customers:
         self._workload, self.contexts = workload, workload.contexts
         self.streams = create_streams(workload.store_count, workload.offer_count, rng)
         class_count = 1 if settings.eligibility == 1.0 else CUSTOMER_CLASS_COUNT
-        self._is_eligible = rng.random((class_count, workload.offer_count)) < settings.eligibility
+        self.is_eligible = rng.random((class_count, workload.offer_count)) < settings.eligibility
         self.regret, self.extrapolated_regret = np.zeros((2, workload.store_count))
         self._period: tuple[int, bytes] | None = None
         self.set_time(0.0)
@@ -116,7 +117,7 @@ class Customers:
             return
         self._period, self.active, self.rates = period, active, workload.redemption_rate[phase].astype(float)
         self.base_rates = workload.redemption_rate[phase]  # A context's multiplier applies to these.
-        self.can_serve = self._is_eligible & self.active  # Shape (classes, offers).
+        self.can_serve = self.is_eligible & self.active  # Shape (classes, offers).
         contexts, offers = self.contexts, np.flatnonzero(active)
         multipliers = np.ones((1, len(offers))) if contexts is None else contexts.context_multiplier[:, offers]
         class_values = (self.can_serve * workload.offer_value).take(offers, axis=1)
@@ -197,7 +198,10 @@ LearnerFactory = Callable[[Campaign, Settings], Learner]
 
 @dataclass(frozen=True)
 class Result:
-    """Per store, the regret and the value of always showing the best offer; and their means over time."""
+    """Per store, the regret and the value of always showing the best offer; and their means over time.
+
+    With caps, `best_value` is the attainable value, and `statistics` has the deliveries.
+    """
 
     regret: FloatArray
     best_value: FloatArray
@@ -252,7 +256,7 @@ def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Se
     learner = create_learner(campaign, settings)
     customers = Customers(workload, settings, customer_rng)
     best_value = np.zeros(workload.store_count)
-    curve = [(0.0, 0.0)]
+    curve = [(0.0, 0.0, 0.0)]
     boundaries_s = np.unique(np.concatenate([[np.inf], workload.offer_start_s, workload.offer_end_s]))
     start_s, stop_s = 0.0, min(workload.duration_s, settings.end_s)
     max_step_s, trading_s, offer_trading_s = np.inf, 0.0, 0.0
@@ -273,11 +277,31 @@ def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Se
         learner.run_step(step)
         if step.decision_count.any():
             raise RuntimeError(f"{type(learner).__name__} left checkouts unserved in the step at {start_s} s")
-        curve.append((end_s, float(customers.regret.mean())))
+        curve.append((end_s, float(customers.regret.mean()), float(best_value.mean())))
         start_s, max_step_s = end_s, step.max_next_step_s
-    curve_time_s, curve_regret = np.array(curve).T
+    curve_time_s, curve_regret, curve_value = np.array(curve).T
     statistics = learner.get_statistics()
-    return Result(customers.regret, best_value, curve_time_s, curve_regret, statistics, customers.extrapolated_regret)
+    result = Result(customers.regret, best_value, curve_time_s, curve_regret, statistics, customers.extrapolated_regret)
+    if workload.caps is None:
+        return result
+    usage = np.array([customers.streams["print_count"], customers.streams["rate_sum"]])
+    return apply_caps(workload, result, usage, curve_value, customers.is_eligible)
+
+
+def apply_caps(
+    workload: Workload, result: Result, usage: FloatArray, progress: FloatArray, is_eligible: BoolArray
+) -> Result:
+    """Return `result` against the attainable value. The curve takes the correction in proportion to `progress`."""
+    attainable_values = compute_attainable_values(workload, float(result.curve_time_s[-1]), is_eligible)
+    settlement = settle_caps(workload, attainable_values, result.regret, result.best_value, usage)
+    correction = (settlement.regret - result.regret).mean() * progress / max(progress[-1], 1e-300)
+    return replace(
+        result,
+        regret=settlement.regret,
+        best_value=settlement.best_value,
+        curve_regret_per_store=result.curve_regret_per_store + correction,
+        statistics=result.statistics | settlement.get_statistics(np.array(workload.caps)),
+    )
 
 
 def _choose_step_s(

@@ -1,7 +1,7 @@
 """Published federated LinUCB algorithms, for independent offers and without privacy noise.
 
 Each segment has its own model, and statistics decay, which both lower their regret. Uploads are free, instantaneous
-and never lost, but impossible during an outage.
+and never lost, but impossible during an outage. Caps are released evenly against exact chain-wide totals.
 """
 
 import math
@@ -19,6 +19,9 @@ from fedbandit.simulation.outcomes import draw_redemptions
 from fedbandit.simulation.workload import Campaign
 
 REGULARIZER = 1.0
+UNLIMITED = 1e18
+RELEASE_SHARE = 0.9
+"""Of an offer's life, over which its caps are released."""
 CHUNK_FRACTION = 0.02
 """A learner that reads its unshared outcomes chooses again when an offer's count has grown by this fraction."""
 
@@ -42,6 +45,7 @@ class _Statistics(NamedTuple):
     unshared: FloatArray
     delayed: FloatArray
     upload_count: IntArray
+    totals: FloatArray
 
 
 @compile_kernel
@@ -73,6 +77,7 @@ def _run_stores(
     decision_count: IntArray,
     online: BoolArray,
     can_serve: BoolArray,
+    limits: FloatArray,
     rates: FloatArray,
     streams: NDArray[np.void],
     is_delayed: bool,
@@ -80,6 +85,7 @@ def _run_stores(
     best_value: FloatArray,
 ) -> None:
     """Serve one class of customers. Stores take turns, so each sees the uploads of those before it."""
+    totals = statistics.totals
     for store in np.flatnonzero(decision_count):
         server, view, unshared = statistics.server[segment[store]], statistics.views[store], statistics.unshared[store]
         remaining = decision_count[store]
@@ -95,16 +101,23 @@ def _run_stores(
                 headroom = rule.log_threshold
             offer = _select_offer(view + unshared if rule.reads_unshared else view, value, can_serve, rule.bonus_scale)
             if remaining == 0 or offer < 0:
+                regret[store] += remaining * best_value[store]
                 break
+            allowed = int(min(limits[0, offer] - totals[0, offer], limits[1, offer] - totals[1, offer]))
+            if allowed <= 0:
+                can_serve[offer] = False
+                continue
             size = REGULARIZER + view[0, offer] + unshared[0, offer]
-            count = remaining
+            count = min(remaining, allowed)
             if rule.reads_unshared and not is_delayed:
                 count = min(count, int(CHUNK_FRACTION * size) + 1)
             if online[store] and rule.log_threshold > 0 and not is_delayed:
                 count = min(count, int(math.expm1(headroom) * size) + 1)
             outcomes = statistics.delayed[store] if is_delayed else unshared
-            outcomes[0, offer] += count
-            outcomes[1, offer] += draw_redemptions(streams[store, offer], count, rates[store, offer])
+            redeemed = draw_redemptions(streams[store, offer], count, rates[store, offer])
+            for counts in (outcomes, totals):
+                counts[0, offer] += count
+                counts[1, offer] += redeemed
             regret[store] += count * (best_value[store] - value[offer] * rates[store, offer])
             remaining -= count
 
@@ -115,9 +128,9 @@ class LinUcbLearner(Learner):
         self._rng = np.random.default_rng(settings.seed)
         shape = (campaign.store_count, 2, campaign.offer_count)
         server = np.zeros((campaign.segment_count, *shape[1:]))
-        self._statistics = _Statistics(
-            server, np.zeros(shape), np.zeros(shape), np.zeros(shape), np.zeros(campaign.store_count, np.int64)
-        )
+        views, unshared, delayed = np.zeros((3, *shape))
+        upload_count = np.zeros(campaign.store_count, np.int64)
+        self._statistics = _Statistics(server, views, unshared, delayed, upload_count, np.zeros(shape[1:]))
         self._delayed: deque[tuple[float, IndexArray, FloatArray]] = deque()
 
     def run_step(self, step: Step) -> None:
@@ -127,7 +140,7 @@ class LinUcbLearner(Learner):
         while self._delayed and self._delayed[0][0] <= step.start_s:
             _, cells, outcomes = self._delayed.popleft()
             statistics.unshared.flat[cells] += outcomes
-        class_count = len(customers.can_serve)
+        class_count, limits = len(customers.can_serve), self._release_caps(step.end_s)
         for class_index, can_serve in enumerate(customers.can_serve):
             counts = self._rng.binomial(step.decision_count, 1 / (class_count - class_index))
             step.decision_count -= counts
@@ -138,7 +151,8 @@ class LinUcbLearner(Learner):
                 self._campaign.offer_value,
                 counts,
                 step.online | (not self._rule.has_outages),
-                can_serve,
+                can_serve.copy(),
+                limits,
                 customers.rates,
                 customers.streams,
                 self._delay_s > 0,
@@ -149,6 +163,14 @@ class LinUcbLearner(Learner):
             cells = np.flatnonzero(statistics.delayed)
             self._delayed.append((step.start_s + self._delay_s, cells, statistics.delayed.flat[cells]))
             statistics.delayed[:] = 0
+
+    def _release_caps(self, now_s: float) -> FloatArray:
+        campaign = self._campaign
+        if campaign.caps is None:
+            return np.full((2, campaign.offer_count), UNLIMITED)
+        start_s = np.maximum(campaign.offer_start_s, 0.0)
+        shares = np.clip((now_s - start_s) / np.maximum(RELEASE_SHARE * (campaign.offer_end_s - start_s), 1.0), 0, 1)
+        return np.asarray(np.minimum(campaign.caps, UNLIMITED) * shares)
 
     def get_statistics(self) -> dict[str, float]:
         return {"uploads_per_store": float(self._statistics.upload_count.mean())}

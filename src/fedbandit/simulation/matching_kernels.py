@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.store import index
+from fedbandit.learning.store import index, pacing
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.matching import ranking
 from fedbandit.learning.store.matching import state as match_layout
@@ -18,7 +18,7 @@ from fedbandit.learning.store.state import Table
 from fedbandit.simulation import outcomes, store_kernels
 from fedbandit.simulation.compilation import compile_kernel, register_callee
 from fedbandit.simulation.outcomes import draw_redemptions, draw_uniform
-from fedbandit.simulation.store_kernels import StepArrays, compute_column_index
+from fedbandit.simulation.store_kernels import StepArrays, compute_column_index, compute_column_pace, take_prints
 
 MIN_DRAW_COUNT = 32
 """A busy store's customers come in batches with one context, and in at least this many between two refreshes."""
@@ -52,6 +52,15 @@ def _draw_integer(stream: np.void, count: int) -> int:
 
 
 @register_callee
+def _get_best_value(step: StepArrays, contexts: ContextArrays, store: int, context: int, customer_class: int) -> float:
+    best_value = 0.0
+    for each in range(len(step.offers)):
+        each_rate = min(contexts.rates[store, each] * contexts.multipliers[context, each], np.float32(1))
+        best_value = max(best_value, step.class_values[customer_class, each] * each_rate)
+    return best_value
+
+
+@register_callee
 def _serve_batch(
     step: StepArrays,
     contexts: ContextArrays,
@@ -63,10 +72,7 @@ def _serve_batch(
     rate_factor: float,
 ) -> int:
     """Show one offer to `count` equal customers of the chain's `store`, and return their redemptions."""
-    best_value = 0.0
-    for each in range(len(step.offers)):
-        each_rate = min(contexts.rates[store, each] * contexts.multipliers[context, each], np.float32(1))
-        best_value = max(best_value, step.class_values[customer_class, each] * each_rate)
+    best_value = _get_best_value(step, contexts, store, context, customer_class)
     rate = min(contexts.rates[store, column] * contexts.multipliers[context, column], np.float32(1))
     redeemed = draw_redemptions(step.streams[store, step.offers[column]], count, float(rate) * rate_factor)
     step.regret[store] += count * (best_value - step.class_values[customer_class, column] * rate)
@@ -115,7 +121,7 @@ def _sample_levels(step: StepArrays, contexts: ContextArrays, store: int, count:
 
 def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
     # numba's cache key covers closure variables, but not other files.
-    modules = index, layout, match_layout, outcomes, ranking, store_kernels
+    modules = index, layout, match_layout, outcomes, pacing, ranking, store_kernels
     source_hash = hashlib.sha256("".join(map(inspect.getsource, modules)).encode()).hexdigest()
 
     @compile_kernel
@@ -131,8 +137,11 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
         """Serve `counts[i]` customers of `stores[i]` privately. `indexes` follows `table`."""
         assert len(source_hash) > 0
         class_count, column_count = step.class_values.shape
+        paces = np.ones(column_count)
         for row, store in enumerate(stores):
             count, chain_store = counts[row], step.stores[store]
+            for each in range(column_count):
+                paces[each] = compute_column_pace(table, step.quotas, store, each)
             stream = contexts.streams[chain_store]
             while count > 0:
                 context, customer_class = (
@@ -141,7 +150,7 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
                 )
                 column, best_score = -1, 0.0
                 for each in range(column_count):
-                    score = step.class_values[customer_class, each] * indexes[store, each]
+                    score = step.class_values[customer_class, each] * indexes[store, each] * paces[each]
                     score *= contexts.factors[store, contexts.levels[context, each], each]
                     if score > best_score:
                         column, best_score = each, score
@@ -150,12 +159,17 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
                     level = int(contexts.levels[context, column])
                     lift = contexts.cells[match_layout.LIFT, store, level, column]
                     size = store_kernels.compute_batch_size(table, store, column, step.batch_growth) / lift
-                    batch_size = max(1, int(min(batch_size, size)))
+                    batch_size = take_prints(step.quotas, store, column, max(1, int(min(batch_size, size))))
                     redeemed = _serve_batch(
                         step, contexts, chain_store, column, context, customer_class, batch_size, 1.0
                     )
                     _record_batch(table, step, contexts, store, column, level, batch_size, redeemed)
                     indexes[store, column] = compute_column_index(table, store, column, parameters)
+                    paces[column] = compute_column_pace(table, step.quotas, store, column)
+                else:
+                    step.regret[chain_store] += batch_size * _get_best_value(
+                        step, contexts, chain_store, context, customer_class
+                    )
                 count -= batch_size
                 _sample_levels(step, contexts, store, batch_size)
 

@@ -15,12 +15,13 @@ from fedbandit.simulation.compilation import compile_kernel
 NORMAL_APPROXIMATION_VARIANCE = 16.0
 
 # A stream's state: the SplitMix64 counter, and the exponential hazard that is left until the next redemption.
-STREAM_DTYPE = np.dtype([("counter", np.uint64), ("hazard", np.float64)])
+# It also sums its decisions and their rates, which is what caps limit.
+STREAM_DTYPE = np.dtype([("counter", np.uint64), ("hazard", float), ("print_count", float), ("rate_sum", float)])
 
 
 def create_streams(store_count: int, offer_count: int, rng: np.random.Generator) -> NDArray[np.void]:
     """Return the initial state of every stream."""
-    streams = np.empty((store_count, offer_count), STREAM_DTYPE)
+    streams = np.zeros((store_count, offer_count), STREAM_DTYPE)
     streams["counter"] = rng.integers(2**64, size=streams.shape, dtype=np.uint64)
     streams["hazard"] = rng.exponential(size=streams.shape)
     return streams
@@ -39,6 +40,8 @@ def draw_uniform(stream: np.void) -> float:
 @compile_kernel
 def draw_redemptions(stream: np.void, count: int, rate: float) -> int:
     """Return the redemptions among the next `count` decisions of `stream`."""
+    stream["print_count"] += count
+    stream["rate_sum"] += count * min(rate, 1.0)
     if rate <= 0.0:
         return 0
     if rate >= 1.0:

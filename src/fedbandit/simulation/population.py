@@ -15,11 +15,13 @@ from fedbandit.learning.store.priors import Offers, StorePriors
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
+from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.engine import Settings, Step
 from fedbandit.simulation.matching import PopulationLifts
 from fedbandit.simulation.matching_kernels import serve_matched_customers, serve_matched_runs
 from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
-from fedbandit.simulation.store_kernels import StepArrays, serve_customers
+from fedbandit.simulation.store_kernels import PaceArrays, StepArrays, serve_customers
+from fedbandit.simulation.store_quotas import PopulationQuotas
 from fedbandit.simulation.workload import MATCH_LEVEL_COUNT, Campaign
 
 NO_COLUMN = NO_MEMBER = -1
@@ -69,6 +71,10 @@ class StorePopulation:
         self._queue = RedemptionQueue()
         """Its entries have the offer times `MATCH_LEVEL_COUNT`, plus the match level, for an offer."""
         self.lifts: PopulationLifts | None = None
+        self.quotas = None if campaign.caps is None else PopulationQuotas(campaign, campaign.caps, self._rng)
+        if self.quotas is not None and settings.store_weights is not None:
+            raise InputError("a workload with caps needs all stores; expected a sample size of 0")
+        self._step_s = -1.0
 
     def set_model(self, stores: IntArray, model: SegmentModel) -> None:
         """Give `stores` the prior in `model`, whose offer numbers are the campaign's offer indexes."""
@@ -94,13 +100,14 @@ class StorePopulation:
         """Make `counts[i]` shared decisions for `offers[i]` at `stores[i]`, out of `step.decision_count`.
 
         Return the counts of eligible customers and of their redemptions, whenever those will be reported.
-        The other customers stay in `step.decision_count`, to be served privately.
+        The other customers stay in `step.decision_count`, to be served privately, like those past a reserve.
         `keyless_shares` select the customers' contexts. By default, they are those of all checkouts.
         A run with an entry of `levels` that is not negative treats the customers with other levels as ineligible.
         """
         self._start_step(step)
         if not len(self.offers):
             return np.zeros_like(counts), np.zeros_like(counts)
+        counts = np.minimum(counts, self.get_shared_limits(step, stores, offers)).astype(np.int64)
         members = self._members[stores]
         is_member = members != NO_MEMBER
         is_active = is_member & (self.columns[offers] != NO_COLUMN)
@@ -120,6 +127,8 @@ class StorePopulation:
                 np.full(len(stores), levels),
             )
             np.subtract.at(step.decision_count, stores, shown)
+        if self.quotas is not None:
+            self.quotas.add_shared_decisions(stores, offers, counts, shown)
         np.add.at(self.schedule[layout.NEW_CHECKOUT_COUNT], members[is_member], shown[is_member])
         self.schedule[layout.LAST_CHECKOUT_S, members[is_member]] = step.start_s
         self._has_stale_indexes[members[is_member]] = True
@@ -167,9 +176,22 @@ class StorePopulation:
                 contexts, len(self._stores), len(self._members), settings.level_lifts, self._rng
             )
         self._assign_columns(step.active, step.start_s)
+        if self.quotas is not None and self._step_s != step.start_s:
+            self._step_s = step.start_s
+            self.quotas.advance_time(step)
+
+    def get_shared_limits(self, step: Step, stores: IntArray, offers: IntArray) -> FloatArray:
+        """Return the shared decisions that the stores' reserves have left of `offers`. The arguments broadcast."""
+        self._start_step(step)
+        if self.quotas is None or not (len(self.offers) and stores.size):
+            return np.full(np.broadcast_shapes(stores.shape, offers.shape), np.inf)
+        self._pack_priors(stores.ravel())
+        return self.quotas.get_shared_limits(stores, offers, self.priors.rate[self.slots[stores], self.columns[offers]])
 
     def _create_step_arrays(self, step: Step) -> StepArrays:
-        customers = step.customers
+        customers, quotas = step.customers, PaceArrays.create_unlimited(len(self.offers))
+        if self.quotas is not None:
+            quotas = self.quotas.create_arrays(self.offers, (step.start_s + step.end_s) / 2)
         return StepArrays(
             self._is_delayed,
             self._batch_growth,
@@ -182,6 +204,7 @@ class StorePopulation:
             customers.regret,
             self._shown,
             self._redeemed,
+            quotas,
         )
 
     def _serve_stores(self, step: Step) -> None:
@@ -232,6 +255,8 @@ class StorePopulation:
             )
             if self.lifts is not None:
                 self.lifts.refresh_stores(stores, evidence, refresh, self.priors, slots)
+            if self.quotas is not None:
+                self.quotas.record_refresh(stores, self.offers, evidence, refresh.reported_shares)
             self.evidence[:, stores], self.schedule[:, stores] = evidence, schedule
             self.index_table[:, stores], self._has_stale_indexes[stores] = refresh.index_table, True
             self._applied_priors[:, stores] = self.priors.rate[slots], self.priors.variance[slots]

@@ -12,9 +12,10 @@ from numpy.random import Generator
 from numpy.typing import NDArray
 
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.simulation.attainable_value import compute_demand
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
 from fedbandit.simulation.distortions import MAX_RATE
-from fedbandit.simulation.workload import Workload, build_workload
+from fedbandit.simulation.workload import Caps, Workload, build_workload
 
 Arrays = dict[str, NDArray[Any]]
 
@@ -53,6 +54,10 @@ class RetailChain:
     """Multiplies the spread of the offers' log lifts around `level_lifts`."""
     label_count: int = 0
     """If positive, each offer gives every customer one of this many labels, with random frequencies and lifts."""
+    cap_counts: tuple[int, int] = (0, 0)
+    """The offers with a print cap, and those with a redemption cap. They are drawn from the most printed ones."""
+    cap_shares: tuple[float, float] = (0.3, 0.9)
+    """The range of a cap over the offer's use when every checkout gets its best offer."""
 
     @property
     def brand_count(self) -> int:
@@ -60,6 +65,7 @@ class RetailChain:
 
 
 _MATCHES = RetailChain(28, 12_000, (600.0, 3000.0), new_offers_per_week=0, has_contexts=True)
+_CAPS = replace(_MATCHES, cap_counts=(4, 4))
 RETAIL_CHAINS = {
     "retail": RetailChain(21, 2000),
     "retail-long": RetailChain(42, seed_offset=10),
@@ -79,6 +85,10 @@ RETAIL_CHAINS = {
     "matches-weekly": replace(_MATCHES, new_offers_per_week=30),
     "matches-thin": replace(_MATCHES, checkouts_per_day=(100.0, 400.0)),
     "matches-600": replace(_MATCHES, active_offer_count=600),
+    "caps": _CAPS,
+    "caps-small": replace(_CAPS, cap_shares=(0.005, 0.05)),
+    "caps-weekly": replace(_CAPS, new_offers_per_week=60, cap_counts=(16, 16)),
+    "caps-no-contexts": replace(_CAPS, has_contexts=False, new_offers_per_week=60, cap_counts=(2, 2)),
 }
 
 
@@ -166,12 +176,21 @@ def _draw_rates(chain: RetailChain, arrays: Arrays, rng: Generator) -> Arrays:
     return {"redemption_rate": rate[None], "context_multiplier": multiplier}
 
 
+def _draw_caps(chain: RetailChain, workload: Workload, rng: Generator) -> Caps:
+    demand, count = compute_demand(workload), sum(chain.cap_counts)
+    offers = rng.permutation(np.argsort(-demand[0])[: count * 3 // 2])[:count]
+    cells, caps = (np.repeat([0, 1], chain.cap_counts), offers), np.full(demand.shape, np.inf)
+    caps[cells] = np.maximum(np.rint(rng.uniform(*chain.cap_shares, count) * demand[cells]), 1.0)
+    return Caps(*caps)
+
+
 def generate_retail_chain(chain: RetailChain, seed: int, store_count: int | None = None) -> Workload:
     """The offers and the contexts do not depend on `store_count`, so that chains of two sizes are comparable."""
-    offer_rng, context_rng, store_rng, rate_rng = np.random.default_rng(seed + chain.seed_offset).spawn(4)
+    offer_rng, context_rng, store_rng, rate_rng, cap_rng = np.random.default_rng(seed + chain.seed_offset).spawn(5)
     arrays = _draw_offers(chain, offer_rng)
     arrays |= _draw_contexts(chain, arrays, context_rng)
     arrays |= _draw_stores(chain, store_count or chain.store_count, store_rng)
     arrays |= _draw_rates(chain, arrays, rate_rng)
     workload = build_workload(arrays)
-    return workload if chain.has_contexts else replace(workload, contexts=None)
+    workload = workload if chain.has_contexts else replace(workload, contexts=None)
+    return replace(workload, caps=_draw_caps(chain, workload, cap_rng)) if any(chain.cap_counts) else workload

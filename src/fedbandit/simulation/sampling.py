@@ -17,7 +17,9 @@ MIN_SAMPLE_SIZE = 100
 
 
 def choose_sample_size(workload: Workload) -> int:
-    """Return the number of stores whose private decisions fit into `OFFER_DAY_BUDGET`."""
+    """Return the number of stores whose private decisions fit into `OFFER_DAY_BUDGET`. Caps need all stores."""
+    if workload.caps is not None:
+        return workload.store_count
     start_s, end_s = np.clip([workload.offer_start_s, workload.offer_end_s], 0.0, workload.duration_s)
     size = OFFER_DAY_BUDGET / max((end_s - start_s).sum() / DAY_S, 1e-9)
     return int(min(max(size, MIN_SAMPLE_SIZE), workload.store_count))

@@ -9,19 +9,47 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.arrays import FloatArray, IntArray
-from fedbandit.learning.store import index
+from fedbandit.learning.store import index, pacing
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.matching import ranking
 from fedbandit.learning.store.matching.ranking import compute_batch_exposure
+from fedbandit.learning.store.pacing import PacingParameters, compute_pace, estimate_redemptions
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import Table
 from fedbandit.simulation import outcomes
 from fedbandit.simulation.compilation import compile_kernel, register_callee
 from fedbandit.simulation.outcomes import draw_redemptions
 
-register_callee(compute_index)
-register_callee(compute_batch_exposure)
+PACED_BATCH_SHARE = 0.005
+"""Of a quota: the use after which a batch ends, so that the pace follows it."""
+for _callee in (compute_index, compute_batch_exposure, pacing.clip_negative, compute_pace, estimate_redemptions):
+    register_callee(_callee)
+
+
+class PaceArrays(NamedTuple):
+    """The stores' quotas. The tables are by row of the population and capped offer.
+
+    Attributes:
+        indexes: By column, the capped offer, or -1.
+        private_limits: The prints that the reserve of shared decisions leaves.
+        print_counts: All prints, and the private ones.
+        redemptions: The results of `count_redemptions` at the last refresh.
+    """
+
+    indexes: IntArray
+    print_quotas: FloatArray
+    private_limits: FloatArray
+    redemption_quotas: FloatArray
+    time_shares: FloatArray
+    print_counts: FloatArray
+    redemptions: FloatArray
+    parameters: PacingParameters
+
+    @classmethod
+    def create_unlimited(cls, column_count: int) -> "PaceArrays":
+        table, tables = np.zeros((0, 0)), np.zeros((2, 0, 0))
+        return cls(np.full(column_count, -1), table, table, table, table, tables, tables, pacing.PACING)
 
 
 class StepArrays(NamedTuple):
@@ -46,6 +74,7 @@ class StepArrays(NamedTuple):
     regret: FloatArray
     shown: IntArray
     redeemed: IntArray
+    quotas: PaceArrays
 
 
 @register_callee
@@ -78,11 +107,48 @@ def compute_batch_size(table: Table, store: int, column: int, batch_growth: floa
     )
 
 
+@register_callee
+def compute_column_pace(table: Table, quotas: PaceArrays, store: int, column: int) -> float:
+    capped = quotas.indexes[column]
+    if capped < 0:
+        return 1.0
+    if quotas.print_counts[1, store, capped] >= quotas.private_limits[store, capped]:
+        return 0.0
+    time_share, parameters = quotas.time_shares[store, capped], quotas.parameters
+    use = estimate_redemptions(
+        quotas.redemptions[0, store, capped],
+        quotas.redemptions[1, store, capped],
+        np.float64(table[layout.NEW_COUNT, store, column]),
+        np.float64(table[layout.NEW_REDEEMED, store, column]),
+        np.float64(table[layout.SUCCESSES, store, column]),
+        np.float64(table[layout.TRIALS, store, column]),
+        np.float64(table[layout.MATURITY, store, column]),
+        parameters,
+    )
+    print_count = quotas.print_counts[0, store, capped]
+    pace: float = compute_pace(quotas.print_quotas[store, capped], print_count, time_share, parameters)
+    return pace * compute_pace(quotas.redemption_quotas[store, capped], use, time_share, parameters)
+
+
+@register_callee
+def take_prints(quotas: PaceArrays, store: int, column: int, count: int) -> int:
+    """Return how many of `count` private decisions a batch may have, and count them."""
+    capped = quotas.indexes[column]
+    if capped < 0:
+        return count
+    quota = min(quotas.print_quotas[store, capped], quotas.redemption_quotas[store, capped])
+    left = quotas.private_limits[store, capped] - quotas.print_counts[1, store, capped]
+    count = int(min(count, left, 1.0 + PACED_BATCH_SHARE * quota))
+    quotas.print_counts[0, store, capped] += count
+    quotas.print_counts[1, store, capped] += count
+    return count
+
+
 def _compile_decisions() -> Callable[
     [Table, FloatArray, StepArrays, IntArray, IntArray, IntArray, StoreParameters], None
 ]:
     # numba's cache key covers closure variables, but not other files.
-    modules = index, layout, outcomes, ranking
+    modules = index, layout, outcomes, pacing, ranking
     source_hash = hashlib.sha256("".join(map(inspect.getsource, modules)).encode()).hexdigest()
 
     @compile_kernel
@@ -101,21 +167,26 @@ def _compile_decisions() -> Callable[
         """
         assert len(source_hash) > 0
         class_count, column_count = step.class_values.shape
+        paces = np.ones(column_count)
         for row, store in enumerate(stores):
             chain_store = step.stores[store]
+            for each in range(column_count):
+                paces[each] = compute_column_pace(table, step.quotas, store, each)
             for position in range(min(class_count, counts[row])):
                 count = (counts[row] + class_count - 1 - position) // class_count
                 customer_class = (position + rotations[row]) % class_count
                 while count > 0:
                     column, best_index = -1, 0.0
                     for each in range(column_count):
-                        each_index = step.class_values[customer_class, each] * indexes[store, each]
+                        each_index = step.class_values[customer_class, each] * indexes[store, each] * paces[each]
                         if each_index > best_index:
                             column, best_index = each, each_index
                     if column < 0:
+                        step.regret[chain_store] += count * step.best_value[chain_store, customer_class]
                         break
                     offer, value = step.offers[column], step.class_values[customer_class, column]
                     batch_size = max(1, int(min(count, compute_batch_size(table, store, column, step.batch_growth))))
+                    batch_size = take_prints(step.quotas, store, column, batch_size)
                     rate = step.rates[chain_store, offer]
                     redeemed = draw_redemptions(step.streams[chain_store, offer], batch_size, rate)
                     count -= batch_size
@@ -127,6 +198,7 @@ def _compile_decisions() -> Callable[
                     if not step.is_delayed:
                         table[layout.NEW_REDEEMED, store, column] += redeemed
                     indexes[store, column] = compute_column_index(table, store, column, parameters)
+                    paces[column] = compute_column_pace(table, step.quotas, store, column)
 
     return serve_customers
 

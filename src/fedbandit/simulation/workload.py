@@ -30,6 +30,17 @@ class OfferAttributes(NamedTuple):
     offer_discount: FloatArray
 
 
+class Caps(NamedTuple):
+    """Chain-wide totals over each offer's life. Infinite for none."""
+
+    offer_print_cap: FloatArray
+    offer_redemption_cap: FloatArray
+
+    def scale_caps(self, shares: FloatArray | float) -> "Caps":
+        """Return the caps of a part of the chain or of the campaign. They stay whole and positive."""
+        return Caps._make(np.maximum(np.rint(each * np.maximum(shares, 1e-300)), 1.0) for each in self)
+
+
 class Contexts(NamedTuple):
     """Each checkout draws one row uniformly. A learner may see that row of every array but `context_multiplier`."""
 
@@ -50,6 +61,8 @@ class Campaign:
     segment: IntArray
     _: KW_ONLY
     attributes: OfferAttributes | None = None
+    caps: Caps | None = None
+    """None unless an offer has a finite cap."""
 
     @property
     def store_count(self) -> int:
@@ -90,11 +103,12 @@ class Workload(Campaign):
     def get_arrays(self) -> dict[str, Any]:
         """Return the arrays of its file, by name."""
         arrays = {name: getattr(self, name) for name in _ARRAY_SPECS}
-        for group in (self.contexts, self.attributes):
+        for group in (self.contexts, self.attributes, self.caps):
             arrays |= {} if group is None else group._asdict()
         return arrays
 
     def select_first_stores(self, store_count: int) -> "Workload":
+        """The caps shrink with the traffic."""
         if not 1 <= store_count <= self.store_count:
             raise InputError(f"store count {store_count} is not between 1 and the workload's {self.store_count}")
         changes: dict[str, Any] = {
@@ -102,6 +116,8 @@ class Workload(Campaign):
         }
         changes["redemption_rate"] = np.ascontiguousarray(self.redemption_rate[:, :store_count])
         changes["outages"] = self.outages[self.outages[:, 0] < store_count]
+        if self.caps is not None and (traffic := self.checkouts_per_day).any():
+            changes["caps"] = self.caps.scale_caps(traffic[:store_count].sum() / traffic.sum())
         return dataclasses.replace(self, **changes)
 
 
@@ -144,7 +160,8 @@ _ATTRIBUTE_SPECS = {
     "offer_brand": _ArraySpec(("K",), -1e12, dtype=np.int64),
     "offer_discount": _ArraySpec(("K",), 1e-12, 1),
 }
-"""These two groups are optional. A file has all arrays of a group, or none."""
+_CAP_SPECS = {name: _ArraySpec(("K",), 1, math.inf) for name in Caps._fields}
+"""These three groups are optional. A file has all arrays of a group, or none."""
 
 
 def _convert_array(name: str, spec: _ArraySpec, array: NDArray[Any], sizes: dict[str, int]) -> NDArray[Any]:
@@ -195,7 +212,7 @@ def _check_consistency(workload: Workload) -> None:
 def build_workload(arrays: Mapping[str, ArrayLike]) -> Workload:
     """Validate `arrays` and convert them to the dtypes of `Workload`."""
     specs = _ARRAY_SPECS.copy()
-    for group in (_CONTEXT_SPECS, _ATTRIBUTE_SPECS):
+    for group in (_CONTEXT_SPECS, _ATTRIBUTE_SPECS, _CAP_SPECS):
         if any(name in arrays for name in group):
             specs |= group
     missing_names = [name for name in specs if name not in arrays]
@@ -206,9 +223,11 @@ def build_workload(arrays: Mapping[str, ArrayLike]) -> Workload:
         name: _convert_array(name, spec, np.asarray(arrays[name]), sizes) for name, spec in specs.items()
     }
     fields["duration_s"] = float(fields["duration_s"])
-    for key, group_class in (("contexts", Contexts), ("attributes", OfferAttributes)):
+    for key, group_class in (("contexts", Contexts), ("attributes", OfferAttributes), ("caps", Caps)):
         if group_class._fields[0] in fields:
             fields[key] = group_class._make(map(fields.pop, group_class._fields))
+    if "caps" in fields and np.isinf(fields["caps"]).all():
+        del fields["caps"]
     workload = Workload(**fields)
     _check_consistency(workload)
     return workload

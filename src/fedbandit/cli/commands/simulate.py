@@ -51,6 +51,9 @@ def format_summary(name: str, summary: dict[str, float]) -> str:
         f"{format_number(summary['value_lost_percent'], 3):>11}%"
         f"{format_number(summary['worst_decile_value_lost_percent'], 3):>13}%{summary['run_time_s']:>8.1f} s"
     )
+    if "max_print_delivery" in summary:
+        deliveries = (f"{summary[f'max_{kind}_delivery']:.3f} of a {kind} cap" for kind in ("print", "redemption"))
+        return f"{row}  (at most {' and '.join(deliveries)})"
     if "sampled_store_count" not in summary:
         return row
     error = format_number(summary["sampling_error_percent"], 3)

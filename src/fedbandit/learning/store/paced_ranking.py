@@ -45,8 +45,8 @@ class PacedRanking(MatchedRanking):
         now_s: float,
     ) -> None:
         columns, parameters = list(quotas), pacing.PACING
-        prints, redemption_quotas, start_s, end_s, print_counts = np.array(list(quotas.values()), float).T
-        schedule = Schedule.create(prints, redemption_quotas, start_s, end_s)
+        prints, redemption_quotas, start_s, end_s, print_counts, shares = np.array([*quotas.values()], float).T
+        schedule = Schedule.create(prints, redemption_quotas, start_s, end_s, shares)
         time_shares = compute_time_share(schedule.end_s, schedule.duration_s, np.array(now_s))
         use = estimate_redemptions(*redemptions[:, columns], *table[_RATE_ROWS][:, columns], parameters)  # type: ignore[call-arg]
         paces = np.ones(len(values))

@@ -41,11 +41,12 @@ PACING = PacingParameters()
 
 
 class Quota(NamedTuple):
-    """A store's part of an offer's caps, over the offer's whole period.
+    """A store's part of an offer's caps, as far as they are granted.
 
     Attributes:
         start_s, end_s: In campaign time. An offer without an end is not slowed before its quota is used.
         print_count: The store's prints so far.
+        granted_share: The share of the caps that is granted. The quota is spent in that share of the period.
     """
 
     prints: float = math.inf
@@ -53,6 +54,7 @@ class Quota(NamedTuple):
     start_s: float = 0.0
     end_s: float = math.inf
     print_count: int = 0
+    granted_share: float = 1.0
 
 
 class Schedule(NamedTuple):
@@ -64,9 +66,17 @@ class Schedule(NamedTuple):
     duration_s: FloatArray
 
     @classmethod
-    def create(cls, prints: FloatArray, redemptions: FloatArray, start_s: FloatArray, end_s: FloatArray) -> Self:
+    def create(
+        cls,
+        prints: FloatArray,
+        redemptions: FloatArray,
+        start_s: FloatArray,
+        end_s: FloatArray,
+        granted_shares: FloatArray,
+    ) -> Self:
         duration_s = np.where(np.isfinite(end_s), np.maximum(end_s - start_s, 0.0), 0.0)
         duration_s -= np.minimum(MAX_EARLY_END_SHARE * duration_s, MAX_EARLY_END_S)
+        duration_s = duration_s * granted_shares
         end_s = np.where(duration_s > 0, start_s + duration_s, -UNLIMITED)
         return cls(
             np.minimum(prints, UNLIMITED), np.minimum(redemptions, UNLIMITED), end_s, np.maximum(duration_s, 1.0)

@@ -40,6 +40,7 @@ ZERO_PROBABILITY = 0.98
 """That a store cannot redeem an offer, from which the cell is low."""
 MAX_RATE = 0.98
 MAX_LOG_RATIO = 40.0
+EXHAUSTED_PRICE = 1e30
 
 # Rows of `Round.sums`.
 SCORE, INFORMATION, PRIOR_SCORE, CROSS_INFORMATION, PRIOR_INFORMATION = range(5)
@@ -124,6 +125,9 @@ class Checkouts(NamedTuple):
     """A uniform variable per store, which rounds its shares of checkouts."""
     class_values: FloatArray
     cumulative_probe_shares: FloatArray
+    print_prices: FloatArray
+    budgets: FloatArray
+    """By offer, the prints and the exposure that its caps have left."""
     stores: IntArray
     offers: IntArray
     levels: IntArray
@@ -435,6 +439,7 @@ def serve_checkouts(stores: Stores, prior: Prior, round_: Round, checkouts: Chec
     whitened = np.empty_like(prior.loadings)
     scratch = np.empty((len(prior.loadings) + 1, len(prior.loadings)))
     indexes, values, remaining_s = np.empty(offer_count), round_.values, round_.remaining_s
+    prices, budgets = checkouts.print_prices, checkouts.budgets
     for store in range(len(stores.tables)):
         total, phase = checkouts.counts[store], checkouts.phases[store]
         if total == 0:
@@ -480,12 +485,20 @@ def serve_checkouts(stores: Stores, prior: Prior, round_: Round, checkouts: Chec
                     else:
                         offer, top = -1, 0.0
                         for other in range(offer_count):
-                            if indexes[other] * class_values[other] > top:
-                                offer, top = other, indexes[other] * class_values[other]
-                        if offer < 0:
+                            if indexes[other] * class_values[other] - prices[other] > top:
+                                offer, top = other, indexes[other] * class_values[other] - prices[other]
+                        if offer < 0:  # The prices can leave eligible customers without an offer.
+                            best = checkouts.best_value[checkouts.stores[store], eligibility]
+                            checkouts.regret[checkouts.stores[store]] += (class_total - class_served) * best
                             break
                         count = _choose_batch_size(table, offer, path[offer], best_value / values[offer], tuning)
                         count = min(count, class_total - class_served)
+                    if budgets[0, offer] < 1.0 or budgets[1, offer] <= 0.0:
+                        prices[offer], probe_count = EXHAUSTED_PRICE, 0
+                        continue
+                    count = int(min(count, budgets[0, offer], budgets[1, offer] / checkouts.lifts[context, offer] + 1))
+                    budgets[0, offer] -= count
+                    budgets[1, offer] -= count * checkouts.lifts[context, offer]
                     class_served += count
                     cell = checkouts.stores[store], checkouts.offers[offer]
                     rate = min(checkouts.rates[cell] * checkouts.multipliers[context, offer], 1.0)

@@ -13,6 +13,7 @@ from fedbandit.simulation.learners.centralized.delays import Cohorts, Delays
 from fedbandit.simulation.learners.centralized.hierarchy import MAX_FACTOR_COUNT, Hierarchy
 from fedbandit.simulation.learners.centralized.lifts import Lifts
 from fedbandit.simulation.learners.centralized.paths import Paths
+from fedbandit.simulation.learners.centralized.prices import Prices
 from fedbandit.simulation.learners.centralized.probes import Supply, forecast_reports, plan_probe_shares
 from fedbandit.simulation.learners.centralized.switches import Switches
 from fedbandit.simulation.redemption_queue import RedemptionQueue, Redemptions, draw_delays_s
@@ -40,6 +41,9 @@ NICHE_SEARCH_REDEMPTIONS = 100.0
 MODEL_ERROR_VARIANCE = 0.008
 SETTLING_S = 1800.0
 """An offer's outcomes measure change only this long after its first ones."""
+
+PRIOR_REDEMPTIONS = 3.0
+"""The weight of the model's rate in the estimate of a capped offer's open redemptions."""
 
 
 class _Classes(NamedTuple):
@@ -79,6 +83,8 @@ class CentralizedLearner(Learner):
         self._first_checkout_s, self._time_s, self._refit_time_s = np.inf, 0.0, 0.0
         self._settled_count = self._new_count = self._probe_count = self._redemption_count = 0.0
         self._best_value, self._checkouts_per_s = 0.0, np.zeros(store_count)
+        self._prices, self._totals = Prices(campaign), np.zeros((2, campaign.offer_count))
+        """By offer, the reported redemptions and all exposure."""
 
     def get_log_rates(self) -> FloatArray:
         """Return the present estimate by segment and active offer."""
@@ -185,11 +191,14 @@ class CentralizedLearner(Learner):
         self._order_tests(counts, round_)
         classes, is_limited = self._describe_customers(step, round_.values, total)
         self._level_sums = np.zeros((2, MATCH_LEVEL_COUNT, len(self.offers)))
+        prices, rates = self._prices, self._estimate_served_rates()[0]
         checkouts = cells.Checkouts(
             counts=counts,
             phases=self._rng.random(len(counts)),
-            class_values=np.ascontiguousarray(classes.values),
+            class_values=np.ascontiguousarray(classes.values * prices.redemption_shares[self.offers]),
             cumulative_probe_shares=classes.probe_shares.cumsum(axis=1),
+            print_prices=prices.print_prices[self.offers],
+            budgets=prices.get_budgets(self.offers, rates),
             stores=self._order,
             offers=self.offers,
             levels=np.ascontiguousarray(classes.levels),
@@ -205,12 +214,31 @@ class CentralizedLearner(Learner):
         self._best_value = round_.sums[cells.BEST_VALUE].sum() / max(total, 1)
         self._probe_count += total * classes.probe_shares.sum(axis=1).mean()
         self._new_count += total
+        if self._campaign.caps is not None and total:
+            self._update_prices(step, total, rates)
         if customers.contexts is not None:
             self._lifts.add_decisions(self._level_sums[0])
         if self._is_delayed:
             return False
         self._lifts.redeemed += self._level_sums[1]
         return self._update_estimates(step, round_, elapsed_s + (step.end_s - step.start_s) * 1e-3) or is_limited
+
+    def _estimate_served_rates(self) -> tuple[FloatArray, FloatArray]:
+        """Return each offer's redemptions per exposure where it has been served, and its open exposure."""
+        if self._campaign.caps is None:
+            return np.ones(len(self.offers)), np.zeros(len(self.offers))
+        reported, exposure = self._totals[:, self.offers]
+        matured = np.minimum(self._exposure.sum(axis=0), exposure) if self._is_delayed else exposure
+        prior_rates = self._segment_shares @ np.exp(self.get_log_rates())
+        return (reported + PRIOR_REDEMPTIONS) / (matured + PRIOR_REDEMPTIONS / prior_rates), exposure - matured
+
+    def _update_prices(self, step: Step, total: int, rates: FloatArray) -> None:
+        exposure = self._stores.tables[:, cells.NEW_COUNT].sum(axis=0)
+        self._totals[:, self.offers] += self._level_sums[1].sum(axis=0) * (not self._is_delayed), exposure
+        redemptions = self._totals[0, self.offers] + np.prod(self._estimate_served_rates(), axis=0)
+        added = np.array([self._level_sums[0].sum(axis=0), exposure * rates])
+        round_s = total / self._checkouts_per_s.sum()
+        self._prices.update_prices(self.offers, added, redemptions, step.start_s, round_s, self._best_value)
 
     def _update_estimates(self, step: Step, round_: cells.Round, elapsed_s: float) -> bool:
         """Update the paths, and the hierarchy if that is due. Return whether a path has moved much."""
@@ -320,6 +348,7 @@ class CentralizedLearner(Learner):
             offers, levels = np.divmod(reports.offers, MATCH_LEVEL_COUNT)
             is_active = np.isin(offers, self.offers)
             columns = np.searchsorted(self.offers, offers[is_active])
+            np.add.at(self._totals[0], offers, 1.0)
             np.add.at(self._lifts.redeemed, (levels[is_active], columns), 1.0)
             np.add.at(tables[:, cells.NEW_REDEEMED], (reports.stores[is_active], columns), 1.0)
         self._delays.fit_shares(step.start_s)
