@@ -72,7 +72,11 @@ class CampaignTables:
         phases["view with evidence"] = self._find_model_times_s(_find_first(self.upload_times_s))
         phases["useful view"] = self.find_useful_view_times_s()
         phases["view after the outage"] = np.where(self.is_in_region, self._find_view_delays_s(outage_end_s), np.nan)
-        phases["view after the kill"] = self._find_view_delays_s(self.result.leader_outage.start_s)
+        kill_s = self.result.leader_outage.start_s
+        phases["upload in flight at the kill"] = [
+            _find_first(end_s - kill_s for start_s, end_s in each.upload_intervals if start_s < kill_s < end_s)
+            for each in self.histories
+        ]
         for name in ("drained", "closed"):
             phases[name] = [each.milestones_s[name] for each in timings]
         traits = np.array([self.workload.peak_decisions_per_s, self.workload.round_trip_ms, self.is_in_region])
