@@ -42,6 +42,9 @@ _WRITER_PRAGMAS = (
 
 
 class Database:
+    is_synced = True
+    """Only for simulations. If False, SQLite never calls fsync, and a power loss can damage the state."""
+
     def __init__(self, directory: Path) -> None:
         """Lock `directory`. The lock needs no disk space, and ends with the process."""
         self._path = directory.absolute() / FILE_NAME
@@ -104,7 +107,7 @@ class Database:
     def commit_records(self, records: Records, *, is_durable: bool) -> None:
         with self._guard_write():
             connection = self._connection or self._connect()
-            if is_durable != self._is_durable:
+            if self.is_synced and is_durable != self._is_durable:
                 connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
                 self._is_durable = is_durable
             self._attempted_number = records.snapshot_number
@@ -290,7 +293,7 @@ class Database:
         self._checkpointed_number = max(0, self._read_snapshot_number(ReadMode.WITHOUT_LOG))
         self._connection = connection = sqlite3.connect(self._path, check_same_thread=False)
         self._check_snapshot_number(connection)
-        for pragma in _WRITER_PRAGMAS:
+        for pragma in _WRITER_PRAGMAS if self.is_synced else ("synchronous = OFF", *_WRITER_PRAGMAS):
             connection.execute(f"PRAGMA {pragma}")
         if (version := reader.read_format_version(connection)) != FORMAT_VERSION:
             statements = "".join(f"{reader.define_table(table)};" for table in list_new_tables(version))

@@ -61,8 +61,8 @@ MAX_LEADER_DOWN_S = 20.0
 MAX_COHORT_WAIT_S = 660.0
 OPEN_CORE_S = 0.08
 """The core time allowed for a store to create its database and fetch a first view before the campaign starts."""
-OPEN_DISK_S = 0.005
-"""The same for the disk, which the stores of a machine share. Those steps take 9 fsyncs."""
+MIN_OPEN_INTERVAL_S = 0.005
+"""Between two stores of one machine. Under the full load, a virtual machine can lose a third of its cores' time."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -183,7 +183,7 @@ class CampaignRun:
 
     def _start_campaign(self, admin: AdminClient) -> None:
         workload, clock = self._campaign.workload, self._clock
-        open_s = max(OPEN_CORE_S / self._setup.core_count, OPEN_DISK_S / (self._setup.machine_count or 1))
+        open_s = max(OPEN_CORE_S / self._setup.core_count, MIN_OPEN_INTERVAL_S / (self._setup.machine_count or 1))
         delay_s = START_DELAY_S + open_s * workload.store_count
         self._start_s = clock.get_time_s() + delay_s * clock.scale
         catalogue = build_catalogue(workload, self._start_s, self._setup.conditions)

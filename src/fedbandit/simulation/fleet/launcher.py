@@ -20,9 +20,10 @@ from typing import NoReturn
 import psutil
 
 from fedbandit.client.http.transport import HttpsTransport
+from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
-from fedbandit.protocol.host_tuning import disable_wakeup_preemption, ignore_refusal, lower_priority
+from fedbandit.protocol.host_tuning import disable_wakeup_preemption, lower_priority
 from fedbandit.simulation.fleet.channel import Channel, ChannelClosedError
 from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.fragmentation import fill_allocator_gaps
@@ -50,10 +51,21 @@ STORE_ENVIRONMENT = {
 """Read when the process starts. A thread pool, a second heap or malloc's scattered caches cost memory in each store."""
 PROGRESS_INTERVAL_S = 0.5
 MEMORY_SAMPLING_TIME_S = 0.015
+ORPHAN_CHECK_INTERVAL_S = 3.0
 MIN_BATCH_INTERVAL_S = 0.05
 WAKEUPS_PER_CORE_S = 100
 STORE_NICENESS = 19
-"""The replicas of a real chain do not compete with its stores for cores, or for a disk."""
+"""The replicas of a real chain do not compete with its stores for cores."""
+OPENING_SHARE = 0.7
+"""The stores open in turn during this share of the time until the start. All at once, their requests time out."""
+
+
+def _disable_fsync() -> None:
+    """A real store has a disk of its own, and the padding of a step covers its fsyncs. The demo cuts no power.
+
+    On one disk, the fsyncs of 12,000 stores stalled the replicas for 100 s (journal/design/campaign-time.md).
+    """
+    os.fsync = lambda descriptor: None  # type: ignore[assignment]
 
 
 class Launcher:
@@ -106,16 +118,17 @@ class Launcher:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             lower_priority(STORE_NICENESS)
             disable_wakeup_preemption()  # Another store would evict its caches in the middle of a step.
-            with ignore_refusal("lower the I/O priority"), contextlib.suppress(psutil.Error):
-                psutil.Process().ionice(psutil.IOPRIO_CLASS_IDLE)
+            _disable_fsync()
             os.close(self._channel.connection.detach())
             os.close(self._start_writer)
             os.read(self._start_reader, 1)
             if os.getppid() == self._pid and (self._directory / "start").exists():
                 plan = decode_message(encoded_plan, StorePlan)
+                start = decode_message((self._directory / "start").read_bytes(), Start)
+                self._wait_for_turn(index, start)
                 store = SimulatedStore(
                     plan,
-                    decode_message((self._directory / "start").read_bytes(), Start),
+                    start,
                     HttpsTransport(plan.config),
                     self._counters[index],
                     self._batch_interval_s,
@@ -130,6 +143,14 @@ class Launcher:
             sys.stderr.flush()
         finally:
             os._exit(exit_code)
+
+    def _wait_for_turn(self, index: int, start: Start) -> None:
+        clock = Clock(start.time_scale, start.clock_origin_s)
+        end_s = time.monotonic() + OPENING_SHARE * index / self._store_count * clock.to_real_s(
+            start.start_s - clock.get_time_s()
+        )
+        while (delay_s := end_s - time.monotonic()) > 0 and os.getppid() == self._pid:
+            time.sleep(min(delay_s, ORPHAN_CHECK_INTERVAL_S))
 
     def _report_progress(self) -> None:
         processes = itertools.cycle([(psutil.Process(pid), index) for pid, index in self._index_by_pid.items()])

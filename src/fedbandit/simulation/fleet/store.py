@@ -68,6 +68,8 @@ def _create_client_class(recorder: Recorder, cursor: CheckoutCursor, clock: Cloc
             return offer_id
 
     class RecordingDatabase(Database):
+        is_synced = False  # See `launcher._disable_fsync`.
+
         def commit_records(self, records: Records, *, is_durable: bool) -> None:
             run_activity("disk", super().commit_records, records, is_durable=is_durable)
 
