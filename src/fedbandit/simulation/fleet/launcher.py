@@ -56,8 +56,9 @@ MIN_BATCH_INTERVAL_S = 0.05
 WAKEUPS_PER_CORE_S = 100
 STORE_NICENESS = 19
 """The replicas of a real chain do not compete with its stores for cores."""
-OPENING_SHARE = 0.7
-"""The stores open in turn during this share of the time until the start. All at once, their requests time out."""
+OPENING_SHARE, OPENING_MARGIN_S = 0.75, 3.0
+"""The stores open in turn during this share of the time until the start, less this margin. All at once,
+their requests time out."""
 
 
 def _disable_fsync() -> None:
@@ -146,9 +147,8 @@ class Launcher:
 
     def _wait_for_turn(self, index: int, start: Start) -> None:
         clock = Clock(start.time_scale, start.clock_origin_s)
-        end_s = time.monotonic() + OPENING_SHARE * index / self._store_count * clock.to_real_s(
-            start.start_s - clock.get_time_s()
-        )
+        available_s = clock.to_real_s(start.start_s - clock.get_time_s()) - OPENING_MARGIN_S
+        end_s = time.monotonic() + OPENING_SHARE * available_s * index / self._store_count
         while (delay_s := end_s - time.monotonic()) > 0 and os.getppid() == self._pid:
             time.sleep(min(delay_s, ORPHAN_CHECK_INTERVAL_S))
 
