@@ -18,6 +18,8 @@ from fedbandit.learning.view.model import MIN_DOWNLOAD_INTERVAL_S
 from fedbandit.protocol.clock import DAY_S
 
 LAUNCH_SLOT_EXPONENT = 15
+LAUNCH_WAIT_S = 1.0
+"""The shortest wait that a store's steps resolve. Until the first seals, every checkout of the chain is a guess."""
 MIN_TRUSTED_SIZE = 4
 """A panel of this expected size has the two members that give it a weight with a probability of 0.9."""
 _RUN_COUNT_SLACK = 1.5
@@ -111,7 +113,7 @@ def plan_launch(supply: Supply, yields: Yields, immediate_share: float, max_wait
     )
     length = np.clip(redemption_count * math.sqrt(yields.noise_variance / 2 + 0.1) / yields.rate, 1, MAX_RUN_LENGTH)
     final_probability = min(probability, max(constants.FINAL_LAUNCH_SHARE, MIN_TRUSTED_SIZE / count))
-    wait_s = np.full(len(length), MIN_DOWNLOAD_INTERVAL_S)
+    wait_s = np.clip(constants.WAIT_SPREAD * supply.min_delay_s, LAUNCH_WAIT_S, MIN_DOWNLOAD_INTERVAL_S)
     return Demand(probability, final_probability, LAUNCH_SLOT_EXPONENT, 1, 0.0, supply.is_active, length, wait_s)
 
 
