@@ -72,7 +72,7 @@ class JobRunner:
         segments, table = None, convert_rows(rows)
         if estimate := estimate_models(table, chain, self._fit):
             self._fit = estimate.fit
-            if self._publication.accept_models(estimate.models, job.basis.change_count):
+            if self._publication.accept_models(estimate.models, job.basis.change_count, len(table)):
                 segments = tuple(
                     map(SegmentEstimates, names, map(encode_model, estimate.models), estimate.cohort_rules)
                 )
