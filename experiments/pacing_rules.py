@@ -20,6 +20,8 @@ IS_ADDITIVE = False
 HAS_EXACT_QUOTAS = False
 """Whether each cap is split at once, in proportion to the true traffic."""
 MAX_PACE = 1.0
+SLOPE = 4.0
+"""Of a linear pace, per unit of the ratio."""
 EXPONENT = 0.0
 """If positive, the pace is this power of the ratio."""
 FOLLOWS_CHECKOUTS = False
@@ -57,7 +59,7 @@ def _serve_stores(counts, scores, multipliers, values, capped, quotas, use, time
 
 class InformedStores(Learner):
     def __init__(self, campaign: Campaign, settings: Settings) -> None:
-        self._campaign, self._grants = campaign, Grants(campaign, campaign.caps, np.random.default_rng(settings.seed))
+        self._campaign, self._grants = campaign, Grants(campaign, np.random.default_rng(settings.seed))
         self._capped = np.full(campaign.offer_count, -1)
         self._capped[self._grants.offers] = np.arange(len(self._grants.offers))
         self._use, self._checkout_counts = np.zeros(self._grants.quotas.shape), np.zeros(self._grants.shares.shape)
@@ -85,7 +87,7 @@ class InformedStores(Learner):
             self._use,
             pacing.compute_time_share(schedule.end_s, schedule.duration_s, now_s),
             2 * customers.best_value[:, 0],
-            (float(pacing.PACING.slope), float(MAX_PACE), float(EXPONENT), IS_ADDITIVE),
+            (float(SLOPE), float(MAX_PACE), float(EXPONENT), IS_ADDITIVE),
             customers.streams,
             customers.regret,
         )

@@ -163,14 +163,14 @@ def settle_caps(
 ) -> Settlement:
     """Correct a run's `regret` and `best_value`, which ignore the caps.
 
-    `usage` has the prints and the sum of their rates, by store and offer. An offer whose N prints have the sum R earns
-    its value times min(R * min(1, print cap / N), redemption cap).
+    `usage` has the prints and the sum of their rates, by offer. An offer whose N prints have the sum R earns its value
+    times min(R * min(1, print cap / N), redemption cap). All stores bear the excess in proportion to their value.
     """
     assert workload.caps is not None
-    caps, totals = np.array(workload.caps), usage.sum(axis=1)
-    deliveries = totals / caps
+    deliveries = usage / np.array(workload.caps)
     funded_shares = 1.0 / np.maximum(deliveries.max(axis=0), 1.0)
-    unfunded_values = usage[1] @ ((1.0 - funded_shares) * workload.offer_value)
+    unfunded_value = usage[1] @ ((1.0 - funded_shares) * workload.offer_value)
+    unfunded_values = unfunded_value * best_value / max(best_value.sum(), 1e-300)
     capped_values, uncapped_values = attainable_values
     shares = np.divide(capped_values, uncapped_values, out=np.ones(len(regret)), where=uncapped_values > 0)
     return Settlement(regret + unfunded_values - (1.0 - shares) * best_value, shares * best_value, deliveries)

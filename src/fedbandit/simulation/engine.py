@@ -96,7 +96,7 @@ class Customers:
     Customers fall into equally frequent classes, each eligible for a fixed subset of the offers. Contexts are
     independent of classes. `rates` are the means over the contexts, which a learner that ignores them faces, and
     `best_value` is the mean of each context's best. `extrapolated_regret` is the part of a sampled store's `regret`
-    that stands for other stores.
+    that stands for other stores. `usage_scales` are by offer: the chain's quota over the sample's weighted one.
     """
 
     def __init__(self, workload: Workload, settings: Settings, rng: np.random.Generator) -> None:
@@ -105,6 +105,7 @@ class Customers:
         class_count = 1 if settings.eligibility == 1.0 else CUSTOMER_CLASS_COUNT
         self.is_eligible = rng.random((class_count, workload.offer_count)) < settings.eligibility
         self.regret, self.extrapolated_regret = np.zeros((2, workload.store_count))
+        self.usage_scales = np.ones(workload.offer_count)
         self._period: tuple[int, bytes] | None = None
         self.set_time(0.0)
 
@@ -284,8 +285,16 @@ def run_learner(workload: Workload, create_learner: LearnerFactory, settings: Se
     result = Result(customers.regret, best_value, curve_time_s, curve_regret, statistics, customers.extrapolated_regret)
     if workload.caps is None:
         return result
-    usage = np.array([customers.streams["print_count"], customers.streams["rate_sum"]])
-    return apply_caps(workload, result, usage, curve_value, customers.is_eligible)
+    weights = np.ones(workload.store_count) if settings.store_weights is None else settings.store_weights
+    usage = customers.usage_scales * [weights @ customers.streams[name] for name in ("print_count", "rate_sum")]
+    capped = apply_caps(workload, result, usage, curve_value, customers.is_eligible)
+    # The sample's regret includes what the caps cost its stores, so that cost is extrapolated like it.
+    extrapolated_costs = (weights - 1) * (result.best_value - capped.best_value)
+    return replace(
+        capped,
+        regret=capped.regret - extrapolated_costs,
+        extrapolated_regret=result.extrapolated_regret - extrapolated_costs,
+    )
 
 
 def apply_caps(

@@ -15,7 +15,6 @@ from fedbandit.learning.store.priors import Offers, StorePriors
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
-from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.engine import Settings, Step
 from fedbandit.simulation.matching import PopulationLifts
 from fedbandit.simulation.matching_kernels import serve_matched_customers, serve_matched_runs
@@ -71,13 +70,13 @@ class StorePopulation:
         self._queue = RedemptionQueue()
         """Its entries have the offer times `MATCH_LEVEL_COUNT`, plus the match level, for an offer."""
         self.lifts: PopulationLifts | None = None
-        self.quotas = None if campaign.caps is None else PopulationQuotas(campaign, campaign.caps, self._rng)
-        if self.quotas is not None and settings.store_weights is not None:
-            raise InputError("a workload with caps needs all stores; expected a sample size of 0")
+        self.quotas = None if campaign.caps is None else PopulationQuotas(campaign, self._weights, self._rng)
         self._step_s = -1.0
 
     def set_model(self, stores: IntArray, model: SegmentModel) -> None:
         """Give `stores` the prior in `model`, whose offer numbers are the campaign's offer indexes."""
+        if self.quotas is not None:
+            self.quotas.view_rates[model.offer_numbers] = np.exp(model.prior.log_path[-1])
         stores = self._members[stores]
         if not len(stores := stores[stores != NO_MEMBER]):
             return
@@ -183,10 +182,9 @@ class StorePopulation:
     def get_shared_limits(self, step: Step, stores: IntArray, offers: IntArray) -> FloatArray:
         """Return the shared decisions that the stores' reserves have left of `offers`. The arguments broadcast."""
         self._start_step(step)
-        if self.quotas is None or not (len(self.offers) and stores.size):
+        if self.quotas is None:
             return np.full(np.broadcast_shapes(stores.shape, offers.shape), np.inf)
-        self._pack_priors(stores.ravel())
-        return self.quotas.get_shared_limits(stores, offers, self.priors.rate[self.slots[stores], self.columns[offers]])
+        return self.quotas.get_shared_limits(stores, offers)
 
     def _create_step_arrays(self, step: Step) -> StepArrays:
         customers, quotas = step.customers, PaceArrays.create_unlimited(len(self.offers))

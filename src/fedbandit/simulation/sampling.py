@@ -1,7 +1,7 @@
 """A weighted sample of the stores, in which alone `StorePopulation` simulates private decisions.
 
 No shared decision and no upload depends on a private decision, so the chain behaves as if all stores made theirs, and
-the sample's weighted regret is an unbiased estimate.
+the sample's weighted regret is an unbiased estimate. The delivery of a cap is that of the sample's quotas.
 """
 
 import numpy as np
@@ -17,9 +17,7 @@ MIN_SAMPLE_SIZE = 100
 
 
 def choose_sample_size(workload: Workload) -> int:
-    """Return the number of stores whose private decisions fit into `OFFER_DAY_BUDGET`. Caps need all stores."""
-    if workload.caps is not None:
-        return workload.store_count
+    """Return the number of stores whose private decisions fit into `OFFER_DAY_BUDGET`."""
     start_s, end_s = np.clip([workload.offer_start_s, workload.offer_end_s], 0.0, workload.duration_s)
     size = OFFER_DAY_BUDGET / max((end_s - start_s).sum() / DAY_S, 1e-9)
     return int(min(max(size, MIN_SAMPLE_SIZE), workload.store_count))

@@ -32,8 +32,7 @@ class PaceArrays(NamedTuple):
 
     Attributes:
         indexes: By column, the capped offer, or -1.
-        private_limits: The prints that the reserve of shared decisions leaves.
-        print_counts: All prints, and the private ones.
+        private_limits: The print quotas, less what the reserves of shared decisions have left.
         redemptions: The results of `count_redemptions` at the last refresh.
     """
 
@@ -48,8 +47,8 @@ class PaceArrays(NamedTuple):
 
     @classmethod
     def create_unlimited(cls, column_count: int) -> "PaceArrays":
-        table, tables = np.zeros((0, 0)), np.zeros((2, 0, 0))
-        return cls(np.full(column_count, -1), table, table, table, table, tables, tables, pacing.PACING)
+        table = np.zeros((0, 0))
+        return cls(np.full(column_count, -1), table, table, table, table, table, table[None], pacing.PACING)
 
 
 class StepArrays(NamedTuple):
@@ -112,7 +111,7 @@ def compute_column_pace(table: Table, quotas: PaceArrays, store: int, column: in
     capped = quotas.indexes[column]
     if capped < 0:
         return 1.0
-    if quotas.print_counts[1, store, capped] >= quotas.private_limits[store, capped]:
+    if quotas.print_counts[store, capped] >= quotas.private_limits[store, capped]:
         return 0.0
     time_share, parameters = quotas.time_shares[store, capped], quotas.parameters
     use = estimate_redemptions(
@@ -125,7 +124,7 @@ def compute_column_pace(table: Table, quotas: PaceArrays, store: int, column: in
         np.float64(table[layout.MATURITY, store, column]),
         parameters,
     )
-    print_count = quotas.print_counts[0, store, capped]
+    print_count = quotas.print_counts[store, capped]
     pace: float = compute_pace(quotas.print_quotas[store, capped], print_count, time_share, parameters)
     return pace * compute_pace(quotas.redemption_quotas[store, capped], use, time_share, parameters)
 
@@ -137,10 +136,9 @@ def take_prints(quotas: PaceArrays, store: int, column: int, count: int) -> int:
     if capped < 0:
         return count
     quota = min(quotas.print_quotas[store, capped], quotas.redemption_quotas[store, capped])
-    left = quotas.private_limits[store, capped] - quotas.print_counts[1, store, capped]
+    left = quotas.private_limits[store, capped] - quotas.print_counts[store, capped]
     count = int(min(count, left, 1.0 + PACED_BATCH_SHARE * quota))
-    quotas.print_counts[0, store, capped] += count
-    quotas.print_counts[1, store, capped] += count
+    quotas.print_counts[store, capped] += count
     return count
 
 

@@ -10,7 +10,7 @@ from fedbandit.learning.store.state import Table
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.simulation.engine import Step
 from fedbandit.simulation.store_kernels import PaceArrays
-from fedbandit.simulation.workload import Campaign, Caps
+from fedbandit.simulation.workload import Campaign
 
 MIN_REPORTED_CHECKOUT_COUNT = 30
 RATE_STEPS_PER_DOUBLING = 2
@@ -24,9 +24,10 @@ class Grants:
         quotas, shares: As each store last received them. The second is the granted share of the caps.
     """
 
-    def __init__(self, campaign: Campaign, caps: Caps, rng: np.random.Generator) -> None:
+    def __init__(self, campaign: Campaign, rng: np.random.Generator) -> None:
+        caps = np.array(campaign.caps)
         self.offers = np.flatnonzero(np.isfinite(caps).any(axis=0))
-        self._caps, self._rng = np.array(caps)[:, self.offers], rng
+        self._caps, self._rng = caps[:, self.offers], rng
         self.start_s, self.end_s = np.maximum(campaign.offer_start_s[self.offers], 0), campaign.offer_end_s[self.offers]
         self._granted = np.where(np.isfinite(self._caps), 0.0, np.inf)[:, None].repeat(campaign.store_count, axis=1)
         self._percents = np.zeros(len(self.offers))
@@ -69,52 +70,63 @@ class Grants:
 
 
 class PopulationQuotas:
-    """What the decisions of a `StorePopulation` need to keep to `Grants`. All stores of the chain are simulated."""
+    """What the decisions of a `StorePopulation` need to keep to `Grants`. Its members are the stores with a weight."""
 
-    def __init__(self, campaign: Campaign, caps: Caps, rng: np.random.Generator) -> None:
-        self._grants = Grants(campaign, caps, rng)
+    def __init__(self, campaign: Campaign, weights: FloatArray, rng: np.random.Generator) -> None:
+        self._grants, self._weights, self._stores = Grants(campaign, rng), weights, np.flatnonzero(weights)
         self._indexes = np.full(campaign.offer_count, -1)
         self._indexes[self._grants.offers] = np.arange(len(self._grants.offers))
-        shape = self._grants.shares.shape
-        self._print_counts, self._redemptions = np.zeros((2, 2, *shape))
-        self._shared_counts = np.zeros(shape)
-        """They are public, so they include the planned decisions for ineligible customers."""
+        shape = len(self._stores), len(self._grants.offers)
+        self._print_counts, self._redemptions = np.zeros(shape), np.zeros((2, *shape))
+        self._shared_counts = np.zeros(self._grants.shares.shape)
+        """By store. They are public, so they include the planned decisions for ineligible customers."""
         self._shared_shares = np.zeros(len(self._grants.offers))
+        self.view_rates = np.ones(campaign.offer_count)
+        """By offer, in the latest view of any segment."""
 
     def advance_time(self, step: Step) -> None:
         grants = self._grants
         grants.advance_time(step)
         self._shared_shares = pacing.compute_shared_share(grants.start_s, grants.end_s, step.start_s)
+        if len(self._stores) < len(self._weights):
+            quotas = np.where(np.isfinite(grants.quotas[0]), grants.quotas[0], grants.quotas[1])
+            step.customers.usage_scales[grants.offers] = quotas.sum(axis=0) / np.maximum(self._weights @ quotas, 1.0)
 
-    def get_shared_limits(self, stores: IntArray, offers: IntArray, view_rates: FloatArray) -> FloatArray:
+    def get_shared_limits(self, stores: IntArray, offers: IntArray) -> FloatArray:
         """Return the shared decisions that the reserves have left. The arguments broadcast."""
         indexes = self._indexes[offers]
         prints, redemptions = self._grants.quotas[:, stores, indexes]
-        limits = pacing.count_shared_decisions(prints, redemptions, view_rates, self._shared_shares[indexes])
+        limits = pacing.count_shared_decisions(
+            prints, redemptions, self.view_rates[offers], self._shared_shares[indexes]
+        )
         return np.where(indexes < 0, np.inf, np.maximum(limits - self._shared_counts[stores, indexes], 0.0))
 
     def add_shared_decisions(self, stores: IntArray, offers: IntArray, planned: IntArray, shown: IntArray) -> None:
         is_capped = self._indexes[offers] >= 0
         cells = stores[is_capped], self._indexes[offers[is_capped]]
         np.add.at(self._shared_counts, cells, planned[is_capped])
-        np.add.at(self._print_counts[0], cells, shown[is_capped])
+        is_counted = is_capped & (self._weights[stores] > 0)
+        cells = np.searchsorted(self._stores, stores[is_counted]), self._indexes[offers[is_counted]]
+        np.add.at(self._print_counts, cells, shown[is_counted])
 
-    def record_refresh(self, stores: IntArray, offers: IntArray, evidence: Table, reported_shares: Table) -> None:
+    def record_refresh(self, members: IntArray, offers: IntArray, evidence: Table, reported_shares: Table) -> None:
         columns = np.flatnonzero(self._indexes[offers] >= 0)
         counts = pacing.count_redemptions(evidence[: layout.OFFSET_S, :, columns], reported_shares[:, columns])
-        self._redemptions[:, stores[:, None], self._indexes[offers[columns]]] = counts
+        self._redemptions[:, members[:, None], self._indexes[offers[columns]]] = counts
 
     def create_arrays(self, offers: IntArray, now_s: float) -> PaceArrays:
         """Return the state for private decisions at `now_s`, in a table with the columns `offers`."""
         grants = self._grants
-        prints, redemptions = grants.quotas
-        schedule = pacing.Schedule.create(prints, redemptions, grants.start_s, grants.end_s, grants.shares)
-        reserves = np.maximum(np.floor(self._shared_shares * schedule.prints), self._shared_counts)
+        prints, redemptions = grants.quotas[:, self._stores]
+        schedule = pacing.Schedule.create(
+            prints, redemptions, grants.start_s, grants.end_s, grants.shares[self._stores]
+        )
+        reserves = np.maximum(np.floor(self._shared_shares * schedule.prints) - self._shared_counts[self._stores], 0.0)
         return PaceArrays(
             self._indexes[offers],
-            schedule.prints,
-            schedule.prints - reserves,
-            schedule.redemptions,
+            np.ascontiguousarray(schedule.prints),
+            np.ascontiguousarray(schedule.prints - reserves),
+            np.ascontiguousarray(schedule.redemptions),
             pacing.compute_time_share(schedule.end_s, schedule.duration_s, np.array(now_s)),
             self._print_counts,
             self._redemptions,

@@ -53,7 +53,7 @@ def format_summary(name: str, summary: dict[str, float]) -> str:
     )
     if "max_print_delivery" in summary:
         deliveries = (f"{summary[f'max_{kind}_delivery']:.3f} of a {kind} cap" for kind in ("print", "redemption"))
-        return f"{row}  (at most {' and '.join(deliveries)})"
+        row += f"  (at most {' and '.join(deliveries)})"
     if "sampled_store_count" not in summary:
         return row
     error = format_number(summary["sampling_error_percent"], 3)

@@ -33,7 +33,7 @@ _MIN_SHARE = 1e-9
 class PacingParameters(NamedTuple):
     """A tuple, because compiled code cannot see a changed global."""
 
-    slope: float = 4.0  # The fall of the pace per unit of the ratio. Its inverse is the largest lead on the schedule.
+    min_ratio: float = 0.4  # At which the pace reaches 0, so that an offer without rivals is spread over its time too.
     open_margin: float = 0.5  # The standard deviations of the open redemptions that count as used.
 
 
@@ -95,7 +95,8 @@ def compute_time_share(end_s: Number, duration_s: Number, now_s: Number) -> Numb
 def compute_pace(quota: Number, use: Number, time_share: Number, parameters: PacingParameters) -> Number:
     """Return 1 for a store that is not ahead of its schedule, and 0 once `use` has reached `quota`."""
     ratio = clip_negative(quota - use) / (quota + _MIN_SHARE) / (time_share + _MIN_SHARE)
-    return clip_negative(1.0 - parameters.slope * clip_negative(1.0 - ratio))
+    root = clip_negative(1.0 - clip_negative(1.0 - ratio) / (1.0 - parameters.min_ratio))
+    return root * root
 
 
 def estimate_redemptions(
