@@ -243,7 +243,8 @@ class FederatedLearner(Learner):
         for number in np.unique(numbers).tolist():
             members = stores[numbers == number]
             demands = self._views[number].get_demands(offers)[: None if has_levels else FIRST_LEVEL_INDEX]
-            self._policy.start_plans(members, demands, offers, self._has_keyless_budget[members], step.start_s)
+            limits = self.population.get_shared_limits(step, members[:, None], offers)
+            self._policy.start_plans(members, demands, offers, self._has_keyless_budget[members], step.start_s, limits)
 
     def _add_traffic(self, step: Step, stores: IntArray, byte_count: FloatArray | float) -> None:
         self._daily_bytes[int(step.start_s // DAY_S), stores] += byte_count
