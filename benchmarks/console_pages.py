@@ -2,10 +2,10 @@
 
 python -m benchmarks.console_pages --stores 120000 --offers 2000 --segments 256
 
-99% of the stores have confirmed their offers. The worst run of the first page therefore includes encoding each
-segment's catalogue, as the first page after a recall does.
+99% of the stores have confirmed their offers. One store uploads about 20 times a second.
 """
 
+import asyncio
 import contextlib
 import multiprocessing
 import statistics
@@ -13,6 +13,8 @@ import tempfile
 import time
 from collections.abc import Callable
 from datetime import date
+from multiprocessing.sharedctypes import SynchronizedArray
+from multiprocessing.synchronize import Event
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -20,7 +22,7 @@ import click
 import uvloop
 from msgspec.structs import replace
 
-from benchmarks.rotation import REPLICA_COUNT, STANDING_OFFER, list_offers, probe_replicas
+from benchmarks.rotation import REPLICA_COUNT, STANDING_OFFER, Link, encode_exchange, list_offers
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment import Deployment, DeploymentOptions, create_deployment
 from fedbandit.cli.output import print_table
@@ -31,7 +33,7 @@ from fedbandit.coordinator.state.commands import Tick
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Catalogue, Offer
-from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.server.config import load_replica_config
@@ -40,12 +42,14 @@ from tests.console.harness import FormClient, Page, read_form, upload_file
 from tests.spreadsheets.workbooks import Styled, write_workbook
 
 RUN_COUNT = 5
+UPLOAD_PAUSE_S = 0.04
 
 
 def confirm_catalogues(deployment: Deployment) -> None:
     """Rewrite the replicas' first state, because 120,000 real downloads would take minutes."""
     directories = [
-        DataDirectory(load_replica_config(path).replication.data_directory) for path in deployment.replica_config_paths
+        DataDirectory(Path(load_replica_config(path).replication.data_directory))
+        for path in deployment.replica_config_paths
     ]
     state = decode_state(directories[0].read_genesis())
     logged_time, accounts = state.logged_time, [each for each in state.accounts.values() if each.index % 100]
@@ -63,12 +67,26 @@ def write_flyer(offers: list[Offer]) -> bytes:
     return write_workbook([["offer_id", "name", "value", "start", "end", "outcome_window_s", "payload"], *rows])
 
 
+async def upload_increments(config: StoreConfig, values: SynchronizedArray, is_stopped: Event) -> None:
+    """Upload to the replica that shows the pages. `values` gets the longest request and the increment count."""
+    link = Link(config.replica_urls[0], config.ca_certificate)
+    while not is_stopped.is_set():
+        for request in encode_exchange(config, int(values[1]) + 1, [STANDING_OFFER], 1_000.0):
+            start_s = time.monotonic()
+            await link.send_request(request)
+            values[0] = max(values[0], time.monotonic() - start_s)
+        values[1] += 1
+        await asyncio.sleep(UPLOAD_PAUSE_S)
+
+
 def list_operations(client: FormClient, offers: list[Offer]) -> dict[str, Callable[[], Page]]:
     def pause_offer() -> Page:
-        fields = read_form(client.get(paths.OFFERS), paths.OFFER_STATE) | {"pause": next(offer_ids)}
-        return client.get(client.post(paths.OFFER_STATE, fields).headers["location"])
+        page = client.post(paths.OFFER_STATE, fields | {"pause": next(offer_ids)})
+        locations.append(page.headers["location"])
+        return page
 
     offer_ids, flyer = (each.offer_id for each in offers), write_flyer(offers)
+    fields, locations = read_form(client.get(paths.OFFERS), paths.OFFER_STATE), []
     large_flyer = write_flyer(list_offers(0, 10_000))
     page_paths = (
         f"{DASHBOARD_STORES_PATH}?condition=outdated",
@@ -84,7 +102,8 @@ def list_operations(client: FormClient, offers: list[Offer]) -> dict[str, Callab
         DASHBOARD_PATH,
     )
     return {path: lambda path=path: client.get(path) for path in page_paths} | {
-        "the list, a pause, and its count of stores": pause_offer,
+        "a pause": pause_offer,
+        "its page, with the count of stores": lambda: client.get(locations[-1]),
         f"preview of {len(offers):,} offers as XLSX": lambda: upload_file(client, flyer),
         "preview of 9,999 offers as XLSX": lambda: upload_file(client, large_flyer),
     }
@@ -115,21 +134,21 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
         deployment = create_deployment(Path(directory), options, segments, profiles=profiles, write_store_files=False)
         confirm_catalogues(deployment)
         stack.enter_context(LocalCluster(deployment.replica_config_paths))
-        admin, probes = AdminClient(deployment.admin_config), list(deployment.store_configs.values())[:REPLICA_COUNT]
-        admin.submit_change(SetBudgets(tuple(each.store_id for each in probes), max_increment_count=2**31 - 1))
+        admin, probe = AdminClient(deployment.admin_config), next(iter(deployment.store_configs.values()))
+        admin.submit_change(SetBudgets((probe.store_id,), max_increment_count=2**31 - 1))
         context = multiprocessing.get_context("fork")
         values, is_stopped = context.Array("d", 2), context.Event()
-        prober = context.Process(target=lambda: uvloop.run(probe_replicas(probes, values, is_stopped)), daemon=True)
+        prober = context.Process(target=lambda: uvloop.run(upload_increments(probe, values, is_stopped)), daemon=True)
         prober.start()
         client = FormClient(SimpleNamespace(deployment=deployment)).start_session("", admin.config.token)
-        time.sleep(10)  # The estimator and the report processes start.
+        time.sleep(20)  # The estimator and the report processes start.
         rows = []
         for name, operation in (list_operations(client, offers) | {"idle": lambda: time.sleep(0.5)}).items():
             durations_s, values[0] = [], 0.0
             for _ in range(RUN_COUNT):
                 start_s, page = time.monotonic(), operation()
                 durations_s.append(time.monotonic() - start_s)
-                if page is not None and page.status != 200:
+                if page is not None and page.status >= 400:
                     raise click.ClickException(f"{name} got status {page.status}: {page.text[-2_000:]}")
                 time.sleep(0.2)
             rows.append(

@@ -1,10 +1,12 @@
 import asyncio
+from typing import get_args
 
+import numpy as np
 import pytest
 
 from fedbandit.coordinator.admin.formatting import describe_store
-from fedbandit.coordinator.admin.schema import StoresQuery
-from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records
+from fedbandit.coordinator.admin.schema import Condition, StoresQuery
+from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records, select_store_ids
 from fedbandit.coordinator.operator_changes.changes import (
     Enrolment,
     RotateStoreTokens,
@@ -185,6 +187,23 @@ def test_exhausted_store_shows_the_limit_that_it_has_reached():
         "out of budget (its privacy budget is spent)",
         "out of budget (the store reports that its own limit is reached)",
     ]
+
+
+@pytest.mark.parametrize("condition", get_args(Condition))
+def test_page_and_export_select_the_same_stores_after_a_block_of_uploads(condition):
+    async def list_exported_ids():
+        batches = iterate_store_records(state, StoresQuery(condition=condition))
+        return [record.store_id async for batch in batches for record in batch]
+
+    coordinator = InMemoryCoordinator()
+    record_contact(coordinator, "a")
+    state, indexes = coordinator.state, np.array([1])
+    rows = state.accounts.read_rows(indexes, state.segments)
+    rows["period_cost"] = rows["period_limit"]
+    state.accounts.write_rows(indexes, rows)
+    store_ids = asyncio.run(select_store_ids(state, condition))
+    assert store_ids == asyncio.run(list_exported_ids())
+    assert store_ids == {"out-of-budget": ["b"], "outdated": ["b", "c"]}.get(condition, [])
 
 
 def test_store_stays_current_after_a_change_that_only_another_segment_receives():

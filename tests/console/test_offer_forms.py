@@ -1,11 +1,14 @@
 """The forms that change offers, as plain HTTP requests to one replica that has a report process."""
 
+import contextlib
 import html
 import itertools
 import re
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from zoneinfo import ZoneInfo
 
+import psutil
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -18,9 +21,11 @@ from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.server.http import HttpRequest
 from fedbandit.spreadsheets.readers import parse_offer_cells
+from tests.admin.harness import upload_evidence
 from tests.admin.test_report_process import find_reporter, run_chain_with_reporters
 from tests.console.harness import MULTIPART_TYPE, FormClient, create_user, encode_multipart, read_form, upload_file
 from tests.spreadsheets.workbooks import Styled, write_workbook
+from tests.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -243,6 +248,25 @@ def test_workbook_is_previewed_and_its_errors_name_the_fields_of_the_form(chain)
     assert "without a time zone: 3" in upload_flyer(chain, content, sheet="A", time_zone="local").text
     assert chain.client.post(paths.FLYER_APPLY, read_form(page, paths.FLYER_APPLY)).status == 303
     assert find_offer(chain, "007").value == 1.234
+
+
+def test_stopped_parser_blocks_no_upload_and_its_death_is_reported(chain):
+    def find_parser():
+        for child in psutil.Process(chain.cluster.get_pid(0)).children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                if any(each.endswith(":run_parser") for each in child.cmdline()):
+                    return child
+
+    chain.run_command("offers", "resume", "apple")  # The only offer that the store shares.
+    content = write_workbook([["offer_id", "name", "value"], *([f"slow-{index}", "S", 1] for index in range(5_000))])
+    with ThreadPoolExecutor() as executor:
+        preview = executor.submit(upload_flyer, chain, content)
+        (parser := wait_until(find_parser)).suspend()
+        upload_evidence(chain, "001")
+        assert chain.client.get(paths.OFFERS).status == 200 and not preview.done()
+        parser.kill()
+        assert preview.result().status == 400 and "exited; try again" in preview.result().text
+    assert "1 added" in upload_flyer(chain, b"offer_id,name,value\nnext,Next,1\n").text
 
 
 def parse_body(body, content_type):

@@ -2,6 +2,7 @@
 
 import io
 import logging
+import random
 import struct
 import tracemalloc
 import zipfile
@@ -182,6 +183,7 @@ def build_bombs():
     entities = b'<!DOCTYPE a [<!ENTITY a "aaaaaaaa"><!ENTITY b "&a;&a;&a;&a;">]><worksheet '
     return [
         Bomb(large, r"it unpacks to 40,0\d\d,\d+ bytes"),
+        Bomb(edit_sheet(b"</sheetData>", b"<row/>" * 300_000 + b"</sheetData>"), "100 times its size"),
         Bomb(bytes(understated), "not a valid XLSX file .*CRC"),
         Bomb(edit_sheet(b"<worksheet ", entities), "not a valid XLSX file .*EntitiesForbidden"),
         Bomb(edit_sheet(b'r="C2"', b'r="ZZZ2"'), "column 18278 .* has a value, but no title"),
@@ -198,6 +200,12 @@ def test_bomb_is_refused_without_being_expanded():
             assert tracemalloc.get_traced_memory()[1] < 5_000_000
         finally:
             tracemalloc.stop()
+
+
+def test_too_many_elements_are_refused_before_they_are_parsed():
+    padding = random.Random(0).randbytes(100_000).hex().encode()  # It keeps the compression ratio below the limit.
+    with pytest.raises(InputError, match="more than the limit of 1,500,000 XML tags"):
+        read_content(edit_sheet(b"</sheetData>", b"<a/>" * 1_500_000 + padding + b"</sheetData>"))
 
 
 def test_far_rows_and_huge_merged_ranges_cost_nothing():

@@ -1,7 +1,7 @@
 """Reports over all stores.
 
-Invariant: each report describes one version of the state, and yields to the event loop after every few hundred
-stores, so that it delays no store's request by more than about a millisecond at a time.
+Invariant: each status and export describes one version of the state. Every report yields to the event loop after a few
+hundred stores, so that it delays no store's request by more than about a millisecond at a time.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from fedbandit.coordinator.admin.schema import (
 )
 from fedbandit.coordinator.estimates.publisher import is_estimator_needed
 from fedbandit.coordinator.holdout.assignment import uses_existing_system
+from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.default_budget import get_default_budget
@@ -40,6 +41,9 @@ SILENCE_MS = 86_400_000
 SPENT_RANGE = "under_1%"
 MAX_ESTIMATOR_LAG_S = 600.0
 """The estimator runs at least once a minute."""
+
+_LEDGER_CONDITIONS = ("out-of-budget", "unconfirmed", "missing-increments")
+"""They read fields that uploads change, which `AccountTable.settings` may lack."""
 
 
 def _is_silent(state: CoordinatorState, account: Account) -> bool:
@@ -112,33 +116,39 @@ async def iterate_store_records(state: CoordinatorState, query: StoresQuery) -> 
     if query.store_id is None:
         state = _capture_state(state)
     else:
-        state = replace(state, accounts={query.store_id: state.accounts[query.store_id]})
-    async for accounts in _iterate_matches(state, "outdated" if query.outdated else query.condition, query.search):
-        yield [build_store_record(state, account) for account in accounts]
-
-
-async def select_accounts(state: CoordinatorState, condition: Condition | None, search: str = "") -> list[Account]:
-    """Return them in the order of enrolment, after a store whose ID is `search`."""
-    accounts: list[Account] = []
-    async for batch in _iterate_matches(_capture_state(state), condition, search):
-        accounts += batch
-    if key := search.strip().casefold():
-        accounts.sort(key=lambda account: account.store_id.casefold() != key)
-    return accounts
-
-
-async def _iterate_matches(
-    state: CoordinatorState, condition: Condition | None, search: str
-) -> AsyncIterator[list[Account]]:
-    """A store matches if its ID, its segment or its tags contain each word of `search`, in any case."""
-    words = sorted(set(search.casefold().split()))
+        state = replace(state, accounts=AccountTable([state.accounts[query.store_id]]))
     async for accounts in _iterate_accounts(state):
-        if words:
-            matches = list(zip(accounts, map(_join_search_texts, accounts), strict=True))
-            for word in words:
-                matches = [match for match in matches if word in match[1]]
-            accounts = [account for account, _ in matches]
-        yield _filter_accounts(state, accounts, condition) if condition else accounts
+        matches = _match_accounts(state, accounts, "outdated" if query.outdated else query.condition, query.search)
+        yield [build_store_record(state, account) for account in matches]
+
+
+async def select_store_ids(state: CoordinatorState, condition: Condition | None, search: str = "") -> list[str]:
+    """Return them in the order of enrolment, after an ID that equals `search`.
+
+    It copies no state, so each store is judged at the time of its own step.
+    """
+    store_ids: list[str] = []
+    for start in range(0, len(state.accounts), STORES_PER_STEP):
+        await asyncio.sleep(0)
+        accounts = _match_accounts(state, state.accounts.settings[start : start + STORES_PER_STEP], None, search)
+        if condition in _LEDGER_CONDITIONS:
+            accounts = [state.accounts[each.store_id] for each in accounts]
+        store_ids += [each.store_id for each in _match_accounts(state, accounts, condition, "")]
+    if key := search.strip().casefold():
+        store_ids.sort(key=lambda store_id: store_id.casefold() != key)
+    return store_ids
+
+
+def _match_accounts(
+    state: CoordinatorState, accounts: list[Account], condition: Condition | None, search: str
+) -> list[Account]:
+    """A store matches if its ID, its segment or its tags contain each word of `search`, in any case."""
+    if words := set(search.casefold().split()):
+        matches = list(zip(accounts, map(_join_search_texts, accounts), strict=True))
+        for word in words:
+            matches = [match for match in matches if word in match[1]]
+        accounts = [account for account, _ in matches]
+    return _filter_accounts(state, accounts, condition) if condition else accounts
 
 
 def _join_search_texts(account: Account) -> str:

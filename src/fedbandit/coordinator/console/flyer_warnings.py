@@ -16,7 +16,7 @@ def list_warnings(state: CoordinatorState, change: UpsertOffers) -> list[str]:
             f"such as {min(unserved)!r}."
         )
     if any(each.has_local_dates for each in offers):
-        accounts = (each for each in state.accounts.values() if each.token_hash is not None)
+        accounts = (each for each in state.accounts.settings if each.token_hash is not None)
         if store_ids := [each.store_id for each in accounts if not (each.profile and each.profile.time_zone)]:
             warnings.append(
                 f"Stores without a time zone: {len(store_ids):,}, such as {store_ids[0]!r}. They serve an offer with "

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import importlib.resources
 from typing import Any, NamedTuple
 
 import jinja2
@@ -18,7 +19,9 @@ from fedbandit.server.http import HttpRequest, Response, build_operator_response
 
 HTML_TYPE = "text/html; charset=utf-8"
 
-_LOADER = jinja2.PackageLoader("fedbandit.coordinator.admin")
+_TEMPLATE_FILES = (importlib.resources.files("fedbandit.coordinator.admin") / "templates").iterdir()
+_LOADER = jinja2.DictLoader({each.name: each.read_text("utf-8") for each in _TEMPLATE_FILES})
+"""It is read at the start, because an upgrade replaces the files while the previous release still runs."""
 _ENVIRONMENT = jinja2.Environment(
     loader=_LOADER, autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
 )

@@ -8,7 +8,9 @@ import socket
 from collections import Counter
 
 from fedbandit.coordinator.reporting.dispatch import REPORT_HANDLERS
+from fedbandit.coordinator.reporting.forwarding import UPDATE_INTERVAL_S
 from fedbandit.coordinator.reporting.messages import ReportJob, ReportReply, ReportRequest
+from fedbandit.coordinator.serving.block_server import convert_accounts
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.errors import InputError, ProtocolError
@@ -26,6 +28,8 @@ logger = logging.getLogger(__name__)
 MIN_COMPRESSED_BYTES = 1_000_000
 """The core and an ingress worker each copy the body, which blocks them for about 3 ms per MB."""
 NICENESS = 5
+ENCODING_PAUSE_S = 0.01
+"""Between two segments' catalogues. A report yields hundreds of times, and must not wait for one each time."""
 ROUTES_MODULE_NAME = "fedbandit.coordinator.admin.routes"
 """Importing it registers every report."""
 
@@ -71,18 +75,32 @@ async def _run_report(job_id: int, context: _Context, report: ReportRequest) -> 
         return ReportReply(job_id, Response(500, b"internal error\n", [("content-type", "text/plain")]))
 
 
+async def _encode_catalogues(machine: CoordinatorMachine) -> None:
+    """A count of the outdated stores needs the tag of each segment's catalogue, which takes 1 µs per offer."""
+    while True:
+        await asyncio.sleep(UPDATE_INTERVAL_S)
+        for name in machine.state.list_populated_segments():
+            machine.state.get_segment_catalogue(name, is_holdout=False)
+            await asyncio.sleep(ENCODING_PAUSE_S)
+
+
 async def run_reporter(connection: socket.socket, settings: ReplicaConfig) -> None:
     """An exception in `apply_job` closes the channel, and the core starts a new process."""
     lower_priority(NICENESS)
     importlib.import_module(ROUTES_MODULE_NAME)
     reduce_garbage_collection()
     replicated = ReplicatedState(CoordinatorMachine())
+    preparations: list[asyncio.Task[None]] = []
 
     async def answer_report(job_id: int, report: ReportRequest) -> None:
         channel.send(await _run_report(job_id, _Context(settings, replicated.machine, report), report))
 
     def receive_job(job: ReportJob) -> None:
         apply_job(replicated, job)
+        if not preparations:
+            preparations.extend(
+                tasks.create_task(each(replicated.machine)) for each in (convert_accounts, _encode_catalogues)
+            )
         if job.report is None:
             channel.send(ReportReply(job.job_id))
         else:
@@ -92,3 +110,5 @@ async def run_reporter(connection: socket.socket, settings: ReplicaConfig) -> No
         channel: Channel = Channel(ReportJob, receive_job)
         await channel.connect(connection)
         await channel.closed.wait()
+        for task in preparations:
+            task.cancel()

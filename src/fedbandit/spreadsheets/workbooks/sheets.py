@@ -25,11 +25,17 @@ from fedbandit.spreadsheets.table import ZIP_SIGNATURE, UploadedFile
 
 MAX_UNPACKED_BYTES = 32 * 1024 * 1024
 """10,000 offers with every column take about 12 MiB."""
+MAX_COMPRESSION_RATIO = 100
+"""Above `MIN_RATIO_BYTES`. Sheets compress by a factor of 5 to 20."""
+MIN_RATIO_BYTES = 1024 * 1024
+MAX_TAG_COUNT = 1_500_000
+"""A cell has about four, and each takes up to 10 µs to parse."""
 MAX_PART_COUNT = 1_000
 MAX_MERGED_CELL_COUNT = 1_000_000
 
 _WORKBOOK_PART = "xl/workbook.xml"
 _NEEDS_CALCULATION = re.compile(rb"fullCalcOnLoad=[\"'](1|true)")
+_SIZE_ADVICE = "copy the rows to a new workbook, or save them as CSV"
 _SAVE_ADVICE = 'save it as "Excel Workbook (.xlsx)" without a password, or as "CSV UTF-8"'
 
 
@@ -109,21 +115,26 @@ class Workbook:
 
 def _unpack_archive(file: UploadedFile) -> tuple[io.BytesIO, bool]:
     """Return an uncompressed copy, and whether it needs a calculation. `ZipFile.read` ignores the declared size."""
-    unpacked = io.BytesIO()
+    unpacked, tag_count = io.BytesIO(), 0
     with zipfile.ZipFile(io.BytesIO(file.content)) as source, zipfile.ZipFile(unpacked, "w") as target:
         parts = source.infolist()
-        if (byte_count := sum(each.file_size for each in parts)) > MAX_UNPACKED_BYTES or len(parts) > MAX_PART_COUNT:
+        byte_count = sum(each.file_size for each in parts)
+        if byte_count > min(MAX_UNPACKED_BYTES, max(MIN_RATIO_BYTES, MAX_COMPRESSION_RATIO * len(file.content))):
             raise InputError(
-                f"{file}: it unpacks to {byte_count:,} bytes in {len(parts):,} parts, and the limits are "
-                f"{MAX_UNPACKED_BYTES:,} and {MAX_PART_COUNT:,}; copy the rows to a new workbook, or save them as CSV"
+                f"{file}: it unpacks to {byte_count:,} bytes, and the limits are {MAX_UNPACKED_BYTES:,} bytes and "
+                f"{MAX_COMPRESSION_RATIO} times its size; {_SIZE_ADVICE}"
             )
+        if len(parts) > MAX_PART_COUNT:
+            raise InputError(f"{file}: more than the limit of {MAX_PART_COUNT:,} parts; {_SIZE_ADVICE}")
         if _WORKBOOK_PART not in source.namelist():
             raise InputError(f"{file}: an .ods, .xlsb or other archive, not an XLSX file; {_SAVE_ADVICE}")
         for part in parts:
             if part.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
                 raise zipfile.BadZipFile(f"compression method {part.compress_type}")
             with source.open(part) as stream:
-                target.writestr(part.filename, stream.read(part.file_size))
+                target.writestr(part.filename, content := stream.read(part.file_size))
+            if (tag_count := tag_count + content.count(b"<")) > MAX_TAG_COUNT:
+                raise InputError(f"{file}: more than the limit of {MAX_TAG_COUNT:,} XML tags; {_SIZE_ADVICE}")
         needs_calculation = _NEEDS_CALCULATION.search(target.read(_WORKBOOK_PART)) is not None
     return unpacked, needs_calculation
 
