@@ -152,6 +152,7 @@ def list_store_changes(chain: Chain) -> Iterator[tuple[str, changes.Change]]:
     yield "import the most lists of tags", changes.UpsertOffers(offers)
     yield "end the holdout", changes.SetHoldout(())
     yield "confirm one store many times", changes.ConfirmNewStores(store_ids[-1:] * len(store_ids))
+    yield "resume grants", changes.ResumeGrants(chain.machine.state.version.epoch, forfeits_caps=True)
     yield "set the default budget", changes.SetDefaultBudget(Budget(10**12))
     yield "revoke one token", changes.SetStoreToken(store_ids[-1], None)
     yield "issue one token", changes.SetStoreToken(store_ids[-1], TOKEN_HASH)

@@ -13,7 +13,7 @@ from benchmarks.privacy_audit.virtual_time import ONE_CHECKOUT, SCORE, Scenario
 from fedbandit import StoreClient
 from fedbandit.privacy.noise import STORE_BLOCK_SIZE, NoisePool, Sampler
 from tests.client.harness import PRIVACY
-from tests.faults import filter_bugs
+from tests.faults import cap_bugs, filter_bugs
 
 ERROR_PROBABILITY = 0.001
 """An honest client attains the claim, so a case would fail wrongly with up to this probability."""
@@ -67,6 +67,7 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "matched-checkout": create_case(virtual_time.MATCHED_CHECKOUT, StoreClient, 4_000),
         "matched-regular": create_case(virtual_time.MATCHED_REGULAR, StoreClient, 2_000),
         "first-match": create_case(virtual_time.FIRST_MATCH, StoreClient, 2_000),
+        "capped-regular": create_case(virtual_time.CAPPED_REGULAR, StoreClient, 2_000),
         "dishonest-coordinator": create_case(virtual_time.DISHONEST_COORDINATOR, StoreClient, 4_000),
         "dishonest-aggregator": create_case(virtual_time.DISHONEST_AGGREGATOR, StoreClient, 4_000),
         "sampler-time": Case(partial(run_sampler_trial, StoreClient, create_pooled_sampler), 400),
@@ -87,6 +88,12 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "planted-replay": plant_bug(virtual_time.REPLAYED_CHECKOUT, filter_bugs.trust_every_copy),
         "planted-level-trigger": create_case(virtual_time.FIRST_MATCH, planted_clients.LevelTriggerClient, 200),
         "planted-level-charges": plant_bug(virtual_time.MATCHED_REGULAR, filter_bugs.skip_key_charges),
+        "planted-private-quota": plant_bug(
+            virtual_time.CAPPED_REGULAR, cap_bugs.read_private_counter_for_shared_decisions
+        ),
+        "planted-reserve-refund": plant_bug(
+            virtual_time.CAPPED_REGULAR, cap_bugs.refund_reserve_for_ineligible_customers
+        ),
         "planted-collusion": create_case(virtual_time.COLLUDING_SERVERS, StoreClient, 400),
         "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 400),
         "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),

@@ -47,6 +47,10 @@ from tests.client.harness import (
 
 SCORE = "log-likelihood ratio"
 CATALOGUE = Catalogue(tuple(Offer(each, number, outcome_window_s=1.0) for number, each in enumerate(OFFER_IDS)))
+CAPPED_CATALOGUE = Catalogue(
+    (msgspec.structs.replace(CATALOGUE.offers[0], value=100.0, print_cap=600), *CATALOGUE.offers[1:])
+)
+"""The reserve pays for two runs and a quarter. The customer's visits decide in which round the rest is used up."""
 ROUND_DURATION_S = 4.5
 """The planner acts at most once in 4 s, so an increment takes three rounds: plan, serve and seal."""
 STEP_MARGIN_S = 0.25
@@ -85,6 +89,9 @@ class Scenario:
     """If set, the customer is always eligible, and has this level for all offers or for none."""
     first_matched_round: int = 1
     """From this round on, every second other customer has that level too."""
+    catalogue: Catalogue = CATALOGUE
+    checkouts_per_second: int | None = None
+    """By default, a round's checkouts are simultaneous, and so no lease is renewed between them."""
 
 
 @dataclass(frozen=True)
@@ -130,6 +137,9 @@ REPLAYED_CHECKOUT = replace(
 MATCHED_CHECKOUT = replace(ONE_CHECKOUT, named_level=3)
 MATCHED_REGULAR = replace(REGULAR, named_level=3)
 FIRST_MATCH = replace(REPEAT_CUSTOMER, increment_count=1, named_level=3, first_matched_round=3, has_faults=False)
+CAPPED_REGULAR = Scenario(
+    3, 240, range(0, 240, 2), "card-4711", has_fresh_keys=True, catalogue=CAPPED_CATALOGUE, checkouts_per_second=60
+)
 DISHONEST_COORDINATOR = replace(ONE_CHECKOUT, honest_servers=("aggregator",))
 DISHONEST_AGGREGATOR = replace(ONE_CHECKOUT, honest_servers=("coordinator",))
 COLLUDING_SERVERS = replace(ONE_CHECKOUT, honest_servers=())
@@ -152,6 +162,8 @@ def serve_round(store: Store, scenario: Scenario, round_index: int, is_eligible:
     # Without a key, the customer has one checkout: the store's first shared decision.
     is_present = scenario.customer_key is not None or round_index == FIRST_SHARED_ROUND
     for index, outcomes in enumerate(create_outcomes(scenario.checkouts_per_round, scenario.outcome_seed)):
+        if scenario.checkouts_per_second and index and index % scenario.checkouts_per_second == 0:
+            store.run_for(1)
         if is_present and index in scenario.customer_indexes:
             eligible_offer_ids = None if is_eligible or scenario.named_level is not None else ()
             options = create_level_options(scenario, is_matched=is_eligible)
@@ -200,14 +212,14 @@ def run_history(
     scenario: Scenario, client_class: type[StoreClient], sampler: Sampler, is_eligible: bool
 ) -> Observation:
     renewal_ms = 1_000 if scenario.has_fresh_keys else None
-    coordinator = Coordinator(ManualClock(), catalogue=CATALOGUE, renewal_ms=renewal_ms, upload_interval_s=0)
+    coordinator = Coordinator(ManualClock(), catalogue=scenario.catalogue, renewal_ms=renewal_ms, upload_interval_s=0)
     publish_demand(coordinator, scenario)
     client_class = limit_increment_cost(
         client_class, BUDGET // (1 if scenario.has_fresh_keys else scenario.increment_count)
     )
     aggregator_key = None if scenario.honest_servers is None else PUBLIC_KEY
     privacy = msgspec.structs.replace(PRIVACY, renew_every_days=1, aggregator_key=aggregator_key)
-    config = create_config(catalogue=CATALOGUE, upload_interval_s=0, privacy=privacy)
+    config = create_config(catalogue=scenario.catalogue, upload_interval_s=0, privacy=privacy)
     with tempfile.TemporaryDirectory() as directory, pytest.MonkeyPatch.context() as monkeypatch:
         if scenario.plant_bug:
             scenario.plant_bug(monkeypatch)

@@ -1,6 +1,6 @@
 # Caps on prints and redemptions
 
-A design. Nothing of it is built, and until it is, a cell in `print_cap` or `redemption_cap` is refused.
+docs/caps.md says what the product does. This file has the reasons. The pacing rule is in `learning/store/pacing.py`.
 
 ## Problem
 
@@ -18,58 +18,60 @@ Measured on a prototype with 600 stores; delivery is use over cap, as the median
 | A quota for each store | 1.00 (0.71-1.00) | 1.00 (0.82-1.04) | Spends the quota on the first customers |
 | **A quota, and the store's own price** | 0.99 (0.70-1.00), 5.5% more value | 0.97 (0.80-1.01) | |
 
-## Design
+## Why a print cap holds
 
-**Invariant: the prints of an offer, over all stores, terminals and epochs, never exceed the sum of its grants, and that never exceeds
-the highest cap that it has had.** A quota is granted once and never returned, because a return would report its use.
+prints ≤ leases ≤ the quotas that holders received ≤ `offer_grants` ≤ the cap.
 
-1. **Tranches.** The catalogue gives a capped offer a list of tranches: (random ID, number of prints, weights' version). A new or raised
-   cap appends one. A store's quota is its interval of the tranche: `floor(n * upper) - floor(n * lower)`, where `lower` and `upper` are
-   the cumulative weights of the stores before and including it. So quotas sum to exactly `n`, and a cap below the number of stores works.
-   The tranche's ID rotates the intervals, so that small caps reach different stores.
-2. **Weights** are the public checkout rates of the stores that the offer's segments, tags and IDs select, frozen when the tranche is logged.
-   Offers with the same limits share a version, so the core's work is one pass for each distinct limit, as for `served_shares`. A store's
-   intervals go in the personal part of its view, beside its profile. The catalogue stays shared.
-3. **New stores** get only later tranches. The first tranche is 80% of the cap, and the rest follows at half of the offer's life.
-4. **A lower cap** withdraws only tranches that no view has carried. Otherwise the command says how much is already granted, and pauses the offer on request.
-5. **Leases.** The store commits `leased`, with fsync, before decisions may use it: about a minute of demand ahead, for every capped offer,
-   on the fixed grid of snapshots. A decision compares two integers in memory. A restart counts all of `leased` as used, unless `close()` recorded
-   the exact count. A crash so wastes at most one lease. A store that cannot save stops printing capped offers when its lease ends.
-6. **A wiped or restored store** cannot know its use, so it forfeits every tranche that is older than its state. Each tranche has the version of its
-   first view, and a new state directory takes only those after its first view, unless the ledger shows that the store has never connected.
-   The copy detector and the ledger already find restored directories. A running clone doubles its store's quota: a limit to state.
-7. **Offline terminals** do not print capped offers in the first version. The ranking marks them. A later version can sub-lease fixed amounts.
-8. **A restore of the coordinator** must not grant again. A tranche enters views only once a majority's `settings.backup` has it. After a restore that
-   may have lost changes, no new tranche is logged for an older offer until the operator confirms the granted sum. Stores count by the tranche's ID,
-   so one that is repeated from `changes.sqlite` needs its weights recorded too.
-9. **Redemptions** use the same quotas, without leases: use is reported plus expected open redemptions. The price is
-   `scale * max(0, 0.5 + (use - quota * elapsed share) / max(1, 0.05 * quota))`. Small caps overshot by 24% with 4 redemptions a store, so
-   such a cap must be concentrated on fewer stores, with at least 50 each, which delivered 1.01.
+1. **Grants ≤ cap.** A round is checked against the caps when it is applied, and a cap below the grants is refused.
+2. **Quotas ≤ grants.** A store's quota is `floor(scale * weight + offset)`, with a pseudorandom offset. The leader bisects for the scale
+   and logs the exact sum. A round freezes the weights (a byte a store) and who takes part (a bit a store for each distinct limit).
+3. **Each quota has one holder.** A state directory draws a holder ID, and a claim logs it before a reply carries a quota. A later holder
+   gets only the rounds that were unreleased at its claim. The store adds a round once, because its cursor is in the record with the quotas.
+4. **Leases ≤ quotas,** in every record. A record takes effect after its fsync and after the old marker's deletion. So the only record
+   that passes as the original covers all prints.
+5. **A restore** starts without rounds and holders, so nothing of the old epoch is served again. A round is released only once a majority's
+   `settings.backup` has its totals. Grants stay suspended until the operator says whether those copies were current.
+
+## What the first design had wrong
+
+| First design | Problem | Built |
+|---|---|---|
+| Intervals of cumulative weights | A prefix sum for each limit and version: 480 kB each at 120,000 stores | Random rounding with one scale needs only the store's own weight |
+| Tranches in the catalogue | Each one is a patch for every store, and a new tag for every confirmation | Rounds are outside it, so a recall is unchanged |
+| "Never connected" from the ledger | Contacts are logged later, by ticks, and can be lost: unsafe. A lost first reply would forfeit everything | A logged claim of a holder ID, which also makes a cloned directory safe |
+| The copy detector finds restores | Markers changed only at seals, so an old `store.sqlite3` in the same directory passed | Every lease has a new marker |
+| Weights from increments | Most stores of a large chain upload rarely, and none has at a launch | Downloads report the rate's class. Early tranches are small |
+| 80% at once | With unknown rates it is split evenly, and small stores cannot use their part | Five stages, until rates cover a day |
+| A quota is never returned | With 3 of 12 enrolled stores running, three quarters were lost | What no holder has claimed is reclaimed at half of the life |
+| A lease is written in every slot | An fsync each 0.9 s for ever | A renewal is due by the number of checkouts, which is public and bounds the prints of each offer |
+| An ineligible customer wastes a print of the reserve | Runs that name a level plan 20 decisions for each print, which cost 10% of a cap in simulation | The private counter gets that print |
+| A lower cap pauses on request | Offline stores could exceed it | It is refused |
+| Only older offers wait after a restore | An offer that was added in the lost history looks new | All wait |
+
+Rejected without building:
+
+- **Resuming by itself after a restore.** Assuming that everything due until now was granted fails if a lost change moved an offer's end.
+  The stores' cursors prove a loss, but an offline store can be the only witness. They are used only to refute the operator.
+- **Catch-up rounds for each store that connects late.** Every round wakes every store.
+- **Naming the holder in every request.** It takes all downloads off the core's columnar path. A request has only the cursor, which stores share.
+  A reply says `lacks_quotas`, and the store then asks once with its holder.
+- **Sub-leases for offline terminals.** A terminal has no copy detector, and its state file is optional.
+- **Charging a restart for the time since its last record,** against snapshots of the machine. It would tax every store that is off at night.
 
 ## Privacy argument
 
-The use of a quota is a secret, like an outcome. The claim is that no byte and no time that leaves a store depends on it.
+The use of a quota is a secret, like an outcome. No byte and no time that leaves a store depends on it.
 
 | Channel | Why it is closed |
 |---|---|
-| Quotas | They are functions of the catalogue, the profiles and the rounded checkout rates, all public |
-| Shared decisions | 5% of each quota is their reserve, with its own counter. It counts a planned decision *whether or not the customer is eligible*, and a withdrawal refunds nothing. So the counter is public, and the planner may stop at it. The unused part moves to the private counter at a fixed time, never the other way |
-| Eligibility | An exhausted private counter is not treated as ineligibility for a shared decision. Otherwise one customer's outcome could change the counts of many others, and the sensitivity would no longer be 1 |
-| Other coupons on a shared receipt | They come from the view's ranking without capped offers, or are charged to the reserve before eligibility is read. They compete with the shared coupon, so they must not read the private counter |
-| The planner's catalogue | Exhaustion and the price change only the private ranking. They pause nothing in the catalogue, and so change no `KnownSections`, `offers_revision` or download |
-| Leases | The row has a fixed size, and is written and synced on the grid whether or not it changed. No lease makes a commit due |
+| Quotas, claims and cursors | They are functions of the catalogue, the profiles, contacts and the rounded checkout rates, all public. The holder ID is random |
+| Shared decisions | Their reserve has its own counter and lease. It counts a planned decision *whether or not the customer is eligible*, and a withdrawal refunds nothing. So the counter is public, and the planner may stop at it. A planned decision that is not printed, and at last the unused part, move to the private quota, never the other way |
+| Eligibility | An exhausted private quota is not ineligibility for a shared decision. Otherwise one customer could change the counts of many others |
+| Other coupons on a shared receipt | They come from the view's ranking without the capped offers |
+| The planner's catalogue | Exhaustion and the pace change only the private ranking. They pause nothing, and change no request or `offers_revision` |
+| Leases | A record has a fixed size for each offer. It is due by the number of checkouts, a view, a start or a close. A lease's size depends on traffic and on the quota, not on its use |
+| Running time | The renewal is vectorized. After a start, a grant, a reserve's end or a burst of checkouts, the ranking is rebuilt: unblocking 600 offers one by one took up to 58 ms, and only if they were used up. Other renewals unblock about 8 offers for each coupon on a receipt at most, at 0.1 ms each |
 | Status, metrics, errors | None shows use. `coupons totals` does, outside ε |
 | Forfeits | They follow from crashes and restores, which are public in the neighbour relation |
 
-Tests: the non-interference test gets a small cap, so that the two histories exhaust it at different times. The privacy audit gets two planted leaks:
-a shared decision that reads the private counter, and a reserve that skips ineligible customers. A fault checker sums the prints of all stores and terminals.
-
-## Room in the formats
-
-| Format | Change |
-|---|---|
-| `Offer` | `print_cap`, `redemption_cap` and the tranches, omitted by default. `encode_catalogue` keeps earlier tags, and `late_settings` gives each field a group |
-| Catalogue format | `convert_catalogue` pauses a capped offer for 0.3.0, as it does a tagged one. Format 2 is unreleased, so it need not rise. `offers.initial` has no quota, so such an offer is withheld before the first view |
-| `View`, `KnownSections` | A trailing field and its tag, like `profile` |
-| `store.sqlite3` | One new section for leases |
-| The agent's `Ranking` | A capped offer is left out of `offers` and `level_ranks` |
+A redemption's effect on the pace is private like any outcome. The limit of shared decisions under a redemption cap uses the view's rate.

@@ -15,11 +15,12 @@ from fedbandit.client.http.transport import TransportError
 from fedbandit.client.storage.copy_detector import CopyDetector
 from fedbandit.client.storage.database import Database
 from fedbandit.client.storage.records import Records, Section, Table
+from fedbandit.coordinator.caps.planning import plan_grants
 from fedbandit.coordinator.operator_changes.changes import Enrolment
 from fedbandit.coordinator.operator_changes.operator_commands import apply_change
 from fedbandit.coordinator.serving.store_api import PARSERS, answer_request
 from fedbandit.coordinator.state import genesis
-from fedbandit.coordinator.state.commands import PublishEstimates, SegmentEstimates, Tick
+from fedbandit.coordinator.state.commands import PublishEstimates, ReportMirroredChange, SegmentEstimates, Tick
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.learning.store.planner import Discard, Seal, StorePlanner
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S
@@ -120,12 +121,20 @@ class Coordinator:
     def apply_change(self, change):
         apply_change(self.machine.state, change)
 
+    def grant_quotas(self):
+        """Do what the leader and the copy of the settings do."""
+        while commands := list(filter(None, plan_grants(state := self.machine.state))):
+            self.apply_command(*commands)
+        if state.quotas.round_count > state.quotas.released_count:
+            self.apply_command(ReportMirroredChange("replica", state.change_position, state.quotas.round_count))
+
     def answer_request(self, path, body, held_s=0.0):
         time_ms, logged_time = round((self.clock.true_s + self.clock_error_s) * 1000), self.machine.state.logged_time
         self.apply_command(Tick("replica", 1, time_ms, time_correction_number=logged_time.correction_number))
         request = msgspec.structs.replace(PARSERS[path](hash_token(TOKEN), body), held_s=held_s)
         if answer_request(self.machine.state, request) is None:
             self.apply_command(request.command)
+        self.grant_quotas()
         response = answer_request(self.machine.state, request)
         return response.status, response.body
 

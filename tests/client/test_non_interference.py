@@ -1,4 +1,5 @@
-"""Apart from the noised values, nothing that leaves a store depends on an outcome, on eligibility or on a match level.
+"""Apart from the noised values, nothing that leaves a store depends on an outcome, on eligibility or on a match level,
+and so not on the use of a quota either.
 
 A history is a public script (checkouts with customer keys and coupon counts, waits, link failures, catalogue changes,
 holdouts, restarts, crashes, copies, renewals and upgrades) plus a secret for each checkout (eligibility, outcome,
@@ -13,6 +14,7 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -22,15 +24,19 @@ from hypothesis import strategies as st
 
 from fedbandit import StoreClient
 from fedbandit.client.budget.key_charges import KeyCharges
+from fedbandit.client.quotas import balances
 from fedbandit.coordinator.operator_changes.changes import SetHoldout, UpdateOffers
 from fedbandit.learning.view.demand import FIRST_LEVEL_INDEX, Demand, get_slot_levels, is_anchor_slot
 from fedbandit.learning.view.model import SegmentModel, encode_model
 from fedbandit.learning.view.prior import create_default_prior
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_config import PrivacyConfig
 from tests.client.harness import (
     BUDGET,
+    CATALOGUE,
     OFFER_IDS,
+    START_S,
     STORE_ID,
     Coordinator,
     ManualClock,
@@ -41,6 +47,7 @@ from tests.client.harness import (
 )
 from tests.client.holding_link import HoldingLink
 from tests.client.test_event_journal import write_journal
+from tests.faults import cap_bugs
 
 CUSTOMER_KEYS = ("ann", "bob", "cy")
 NEW_KEY = "new"
@@ -73,6 +80,7 @@ class Observation(NamedTuple):
     slot_ids: list
     charges: list
     """The budget period and the cost of each vector in `values_before_noise`."""
+    synced_counts: list
 
 
 secrets = st.builds(
@@ -133,7 +141,13 @@ def publish_level(level, coordinator):
 
 
 def observe_history(
-    directory, script, get_secret, client_class=StoreClient, cost=BUDGET, publish=Coordinator.publish_demand
+    directory,
+    script,
+    get_secret,
+    client_class=StoreClient,
+    cost=BUDGET,
+    publish=Coordinator.publish_demand,
+    catalogue=CATALOGUE,
 ):
     """Run the default planner. The sampler returns constants, so that the views and the bytes are comparable."""
     values_before_noise, charges, period_index = [], [], 0
@@ -143,18 +157,22 @@ def observe_history(
         charges.append((period_index, cost))
         return [1] * len(values)
 
-    coordinator = Coordinator(ManualClock(), upload_interval_s=0, renewal_ms=round(PERIOD_DAYS * DAY_S * 1000))
+    coordinator = Coordinator(
+        ManualClock(), catalogue=catalogue, upload_interval_s=0, renewal_ms=round(PERIOD_DAYS * DAY_S * 1000)
+    )
     publish(coordinator)
     store = Store(
         coordinator,
         directory / "state",
-        config=create_config(upload_interval_s=0, privacy=PrivacyConfig(epsilon=1.0, renew_every_days=PERIOD_DAYS)),
+        config=create_config(
+            catalogue=catalogue, upload_interval_s=0, privacy=PrivacyConfig(epsilon=1.0, renew_every_days=PERIOD_DAYS)
+        ),
         create_planner=lambda: None,
         sampler=record_values,
         client_class=limit_increment_cost(client_class, cost),
         link_class=HoldingLink,
     )
-    statuses, outcomes, checkout_indexes = [], [], itertools.count()
+    statuses, outcomes, checkout_indexes, commits = [], [], itertools.count(), []
     for round_index, each_round in enumerate(script):
         customer_keys, event, duration_s, coupon_count, has_private_checkouts, has_levels = each_round
         store.link.is_down = event == "cut_link"
@@ -202,9 +220,10 @@ def observe_history(
             period_index += 1
             store.skip_time(PERIOD_DAYS * DAY_S)
         statuses.append(msgspec.structs.replace(store.status, late_redemption_count=0))
+        commits.append(store.client.get_save_progress().synced_count)
     store.client.close()
     slot_ids = [increment.slot_id for increment in store.link.list_increments()]
-    return Observation(store.link.exchanges, statuses, values_before_noise, slot_ids, charges)
+    return Observation(store.link.exchanges, statuses, values_before_noise, slot_ids, charges, commits)
 
 
 def compute_max_loss(one, other):
@@ -290,6 +309,52 @@ def test_runs_that_name_a_level_reveal_levels_only_through_the_noised_values(
     assert one.exchanges == other.exchanges
     assert one.statuses == other.statuses
     assert compute_max_loss(one, neighbour) <= BUDGET
+
+
+def observe_capped_history(directory, script, get_secret, cost=BUDGET * 2 // 5):
+    """One history uses up a quota or a lease before the other. Tranches arrive, and reserves end, within the script."""
+    offers = (
+        Offer("apple", 0, value=5.0, print_cap=100),
+        Offer("bread", 1, value=3.0, print_cap=400, end_s=START_S + 600),
+        Offer("cheese", 2, redemption_cap=30, end_s=START_S + 3 * DAY_S),
+    )
+    holder_numbers = itertools.count()
+    with mock.patch.object(
+        balances, "secrets", mock.Mock(token_bytes=lambda size: next(holder_numbers).to_bytes(size))
+    ):
+        directory = Path(tempfile.mkdtemp(dir=directory))
+        return observe_history(directory, script, get_secret, cost=cost, catalogue=Catalogue(offers))
+
+
+@settings(max_examples=4, phases=[Phase.generate])
+@given(script=scripts, cycle=secret_cycles, changed_cycle=secret_cycles, customer=st.sampled_from(CUSTOMER_KEYS))
+def test_use_of_quotas_reaches_no_request_status_or_commit_and_no_other_customers_values(
+    tmp_path_factory, script, cycle, changed_cycle, customer
+):
+    def get_changed_secret(index, customer_key):
+        return cycle_secrets(changed_cycle if customer == customer_key else cycle)(index, customer_key)
+
+    one, neighbour, other = (
+        observe_capped_history(tmp_path_factory.getbasetemp(), [*UNDISTURBED_ROUNDS[:6], *script], get_secret)
+        for get_secret in (cycle_secrets(cycle), get_changed_secret, cycle_secrets(changed_cycle))
+    )
+    assert one.values_before_noise, "the script must lead to an upload"
+    assert one.exchanges == other.exchanges
+    assert (one.statuses, one.synced_counts) == (other.statuses, other.synced_counts)
+    assert compute_max_loss(one, neighbour) <= BUDGET
+
+
+@pytest.mark.parametrize(
+    "plant_leak", [cap_bugs.read_private_counter_for_shared_decisions, cap_bugs.refund_reserve_for_ineligible_customers]
+)
+def test_comparison_catches_a_reserve_that_depends_on_secrets(tmp_path, monkeypatch, plant_leak):
+    def observe_exchanges(secret):
+        return observe_capped_history(tmp_path, UNDISTURBED_ROUNDS, cycle_secrets([secret])).exchanges
+
+    eligible, ineligible = Secret(None, True, 0), Secret(frozenset(), None, 0)
+    assert observe_exchanges(eligible) == observe_exchanges(ineligible)
+    plant_leak(monkeypatch)
+    assert observe_exchanges(eligible) != observe_exchanges(ineligible)
 
 
 @pytest.mark.parametrize(("named_level", "level"), [(0, 0), (0, 2), (7, 7), (7, 0), (0, None)])

@@ -216,6 +216,9 @@ class History:
         accounts = self.reference.state.accounts.values()
         self.run_command(changes.ConfirmNewStores(tuple(each.store_id for each in accounts if not each.grants)))
 
+    def resume_grants(self):
+        self.run_command(changes.ResumeGrants(self.restored.state.version.epoch, forfeits_caps=True))
+
     def replace_aggregator(self):
         """A backup without the previous aggregator's last batch cannot recover it, so only a new one is kept."""
         for store_id in list(self.granted):
@@ -340,7 +343,7 @@ def run_history(directory, seed):
     steps += [history.restore_without_status, history.deliver_delayed_command, history.set_clock_error]
     steps += [history.run_batch_step]
     steps = steps * 3 + [history.replace_catalogue, history.confirm_new_stores, history.replace_aggregator]
-    steps += [history.set_default_budget, history.correct_time]
+    steps += [history.set_default_budget, history.correct_time, history.resume_grants]
     for step in [*history.source.choices(steps, k=180), history.restore_backup]:
         step()
         restored, reference = describe_state(history.restored.state), describe_state(history.reference.state)

@@ -22,6 +22,7 @@ from tests.waiting import wait_until
 class InMemoryGroupCommit:
     def __init__(self, coordinator):
         self.replicated = coordinator
+        self.log = SimpleNamespace(get_status=lambda: SimpleNamespace(voter_count=1))
 
     async def wait_for_state(self):
         pass

@@ -26,6 +26,7 @@ from tests.faults.run import FAULTS, RunOptions, run_locally
 @click.option(
     "--restores", "has_restores", is_flag=True, help="Restore the coordinator from old backups, not the stores."
 )
+@click.option("--caps/--no-caps", "has_caps", default=True, help="Add offers with print caps, raised every round.")
 @click.option("--fault", "fault_names", type=click.Choice(FAULTS), metavar="NAME", multiple=True, help="Only these.")
 @click.option("--planted-bug", type=click.Choice(PLANTED_BUGS), help="Break the product, to test the checkers.")
 @click.option(

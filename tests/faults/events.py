@@ -194,6 +194,18 @@ class OfferPaused(OfferChanged):
     """`value` is 1 for a pause, and 0 for a resumption."""
 
 
+class CapRaised(_Event):
+    """Written before the change is sent."""
+
+    offer_id: str
+    print_cap: int
+
+
+class CappedOfferPrinted(_Event):
+    store_id: str
+    count: int
+
+
 class GatewayRevoked(_Event):
     """From the confirmation at `start_s` until `time_s`, when its token is registered again."""
 
@@ -317,6 +329,8 @@ Event = (
     | BackupRestored
     | OfferChanged
     | OfferPaused
+    | CapRaised
+    | CappedOfferPrinted
     | GatewayRevoked
     | RestartsPlanned
     | AggregatorStarted

@@ -26,7 +26,7 @@ from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.messages import UploadRequest
-from tests.faults import gateway_bugs, terminal_bugs
+from tests.faults import cap_bugs, gateway_bugs, terminal_bugs
 
 
 class RedrawingUploader(Uploader):
@@ -332,6 +332,13 @@ PLANTED_BUGS = {
     ),
     "revocation-ignored": PlantedBug(
         "revoke_gateway", "check_revoked_gateways_serve_nothing", gateway_bugs.ignore_revocations, gateway_count=1
+    ),
+    "lease-repeated": PlantedBug(
+        "kill_store", "check_store_quotas", substitute_in_store=cap_bugs.repeat_lease_after_crash
+    ),
+    "quota-served-again": PlantedBug("wipe_store", "check_print_cap", cap_bugs.serve_rounds_to_every_holder),
+    "capped-offer-ranked": PlantedBug(
+        "kill_agent", "check_offline_terminals_print_no_capped_offer", substitute_in_agent=cap_bugs.rank_capped_offers
     ),
     "batch-noised-again": CohortBug("replay_batch_request", "check_batch_has_one_reply", _answer_batches_again),
     "overlap-unmasked": CohortBug(

@@ -11,6 +11,7 @@ from concurrent.futures import Future
 from fedbandit.client.results import OutcomeResult
 from fedbandit.simulation.fleet.stall_meter import MAX_STALL_S, StallMeter
 from tests.faults import events
+from tests.faults.chain import CAPPED_OFFER_ID
 from tests.faults.planner import Customers, PlanIdFile
 
 DECISION_RECORD_INTERVAL_S = 0.5
@@ -20,7 +21,7 @@ class Recorder:
     def __init__(
         self, write_event: Callable[[events.Event], None], get_time_s: Callable[[], float], store_id: str = ""
     ) -> None:
-        self.customers = Customers(store_id)
+        self.customers, self._store_id = Customers(store_id), store_id
         self._client_future = Future()
         self.decision_count = 0
         self.decision_thread: threading.Thread | None = None
@@ -81,7 +82,7 @@ class Recorder:
         status_time_s, status = self._get_time_s(), self.run_call(self.client.get_status)
         has_finished_uploading = status.is_budget_exhausted and status.pending_sequence is None
         state = (status.view_version, status.acknowledged_sequence, status.is_budget_exhausted, has_finished_uploading)
-        decision_ids = []
+        decision_ids, capped_count = [], 0
         for _ in range(checkout_count):
             start_s = self._get_time_s()
             decision = self.run_call(self.client.select_offer, None, self.customers.draw_key())
@@ -95,6 +96,7 @@ class Recorder:
                 raise AssertionError(f"the first outcome of the new decision {decision_id} is {result.value}")
             self.decision_count += 1
             decision_ids.append(decision_id)
+            capped_count += decision.offer_id == CAPPED_OFFER_ID
             if (decision.view_version, state) != self._last_state or start_s >= self._next_decision_record_s:
                 self._write_event(event)
                 if result is not None:
@@ -102,6 +104,8 @@ class Recorder:
                 self._last_state = (decision.view_version, state)
                 self._next_decision_record_s = start_s + DECISION_RECORD_INTERVAL_S
         self._write_event(events.DecisionsIssued(self._get_time_s(), tuple(decision_ids)))
+        if capped_count:
+            self._write_event(events.CappedOfferPrinted(self._get_time_s(), self._store_id, capped_count))
         return event
 
 

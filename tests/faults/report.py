@@ -12,10 +12,18 @@ import numpy as np
 from fedbandit.protocol.messages import VIEW_PATH, UploadReply, ViewReply
 from tests.faults import events
 from tests.faults.checkers import find_violations
+from tests.faults.checkers.caps import count_prints
 from tests.faults.history import History, Notice, group_by
 
 MAX_EXAMPLES_PER_CHECKER = 3
-COUNT_KEYS = ("request_count", "acknowledged_count", "fault_count", "violation_count")
+COUNT_KEYS = (
+    "request_count",
+    "acknowledged_count",
+    "capped_print_count",
+    "print_cap",
+    "fault_count",
+    "violation_count",
+)
 
 
 def build_report(history: History) -> dict:
@@ -30,6 +38,8 @@ def build_report(history: History) -> dict:
             each.reply.view.offer_state is not None for each in history.get_exchanges(ViewReply | Notice | UploadReply)
         ),
         "terminal_decision_count": len(history.get_events(events.TerminalDecided)),
+        "capped_print_count": count_prints(history),
+        "print_cap": sum({each.offer_id: each.print_cap for each in history.get_events(events.CapRaised)}.values()),
         "fault_count": sum(len(event.fault_names) for event in rounds),
         "violation_count": len(violations),
         "violation_counts": {checker: len(group) for checker, group in examples.items()},

@@ -1,6 +1,7 @@
 """A fault run: stores under load, rounds of faults, and a history."""
 
 import contextlib
+import itertools
 import os
 import time
 from collections.abc import Collection, Iterator, Sequence
@@ -13,7 +14,7 @@ from fedbandit.admin.client import AdminClient
 from fedbandit.admin.gateways import write_local_gateways
 from fedbandit.admin.session import AdminSession
 from fedbandit.aggregator.deployment import create_aggregator_deployment
-from tests.faults import chain, events, sandbox, schedule
+from tests.faults import caps, chain, events, sandbox, schedule
 from tests.faults.agent_store import start_agent_store
 from tests.faults.aggregator_faults import AGGREGATOR_FAULTS
 from tests.faults.cluster import Cluster, Server
@@ -64,6 +65,7 @@ class RunOptions:
     max_round_size: int = 4
     privacy_mode: str = "local"
     has_restores: bool = False
+    has_caps: bool = False
     fault_names: Collection[str] = ()
     """Empty for all faults."""
     planted_bug: str | None = None
@@ -160,8 +162,10 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
         create_backup(system)
     if options.planted_bug:
         schedule.wait_for_acknowledgements(system, WARM_UP_INCREMENT_COUNT)
-    end_s = time.time() + options.duration_s
+    end_s, round_numbers = time.time() + options.duration_s, itertools.count(1)
     for fault_round in schedule.draw_rounds(faults, options.seed, options.max_round_size) if faults else []:
+        if options.has_caps:
+            caps.raise_print_caps(system, next(round_numbers))
         has_recall = any(fault in RECALL_FAULTS for fault in fault_round.faults)
         if has_recall:
             system.agent_store.prepare_recall()

@@ -30,6 +30,7 @@ def test_promises_hold_under_faults(tmp_path, arguments):
     assert exit_code == 0
     assert report["fault_count"] > 0 and report["held_reply_count"] > 0 and report["terminal_decision_count"] > 0
     assert report["request_count"] > report["acknowledged_count"] > 0
+    assert report["capped_print_count"] > 0
 
 
 @pytest.mark.slow

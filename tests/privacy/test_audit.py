@@ -12,6 +12,7 @@ from benchmarks.privacy_audit import virtual_time
 from benchmarks.privacy_audit.bounds import compute_epsilon_bounds, estimate_bound
 from benchmarks.privacy_audit.cases import create_cases, run_case
 from fedbandit.simulation.coordinator_model import draw_noise
+from tests.client.harness import add_no_noise
 
 
 def create_seeded_cases(cost_factor=1):
@@ -59,6 +60,7 @@ def compute_exact_loss(name):
         "matched-checkout",
         "matched-regular",
         "first-match",
+        "capped-regular",
     ],
 )
 def test_scenario_spends_the_whole_budget_on_the_customer_and_no_more(name):
@@ -82,6 +84,16 @@ def test_real_client_stays_within_the_claim(name):
 )
 def test_planted_fault_is_caught(name):
     assert run_case(create_seeded_cases()[name], 60).exceeds_claim
+
+
+@pytest.mark.parametrize("name", ["capped-regular", "planted-private-quota", "planted-reserve-refund"])
+def test_use_of_a_quota_shows_in_the_metadata_only_with_a_planted_leak(name):
+    scenario, client_class, _ = create_cases()[name].run_trial.args
+    absent, present = (
+        virtual_time.describe_metadata(virtual_time.run_history(scenario, client_class, add_no_noise, each).link)
+        for each in (False, True)
+    )
+    assert (absent != present) == name.startswith("planted")
 
 
 def test_reduced_noise_is_caught():

@@ -18,6 +18,7 @@ from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
 from fedbandit.client.http.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.audit.reports import ChangeEntry
+from fedbandit.coordinator.caps.report import CAPS_PATH, CapsReport
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.catalogue import Catalogue
@@ -155,6 +156,9 @@ class AdminClient(ServiceClient[AdminConfig]):
 
     def get_catalogue(self) -> Catalogue:
         return decode_body(self.send_request(schema.OFFERS_PATH), Catalogue)
+
+    def get_caps(self) -> CapsReport:
+        return decode_body(self.send_request(CAPS_PATH), CapsReport)
 
     def get_totals(self) -> schema.ChainTotals:
         return decode_body(self.send_request(schema.TOTALS_PATH), schema.ChainTotals)

@@ -132,7 +132,7 @@ def _start_epoch(
     copies: list[Settings],
     warnings: list[str],
 ) -> Recovery:
-    cluster_id, is_copy_unread = config.replication.cluster_id, False
+    cluster_id, is_copy_unread, own_copy = config.replication.cluster_id, False, None
     try:
         if (own_copy := read_settings_file(config)) is not None:
             copies = [*copies, own_copy]
@@ -152,6 +152,7 @@ def _start_epoch(
     )
     token_hash = None if options.admin_token is None else hash_token(options.admin_token)
     report = restore_state(state, sources, time.time(), token_hash)
+    state.quotas.restorer_names = () if own_copy is None else (config.name,)
     initialize_data_directory(config.replication, encode_state(state), epoch=state.version.epoch, force=True)
     try:
         if not is_copy_unread:  # Otherwise the running replica reports it once it is readable.

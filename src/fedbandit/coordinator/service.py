@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.driver import CohortDriver
 from fedbandit.coordinator.aggregation.holding import HeldUploads
+from fedbandit.coordinator.caps.granting import grant_quotas
 from fedbandit.coordinator.estimates.publisher import publish_estimates
 from fedbandit.coordinator.operator_changes.change_api import build_change_reply, check_new_command
 from fedbandit.coordinator.operator_changes.changes import ChangeReply, UpsertOffers, UpsertStores
@@ -122,6 +123,7 @@ class Coordinator:
             tasks.create_task(self.reports.run())
             tasks.create_task(self._held_uploads.run())
             tasks.create_task(self._hold_reporter.run())
+            tasks.create_task(grant_quotas(self.group_commit))
             tasks.create_task(convert_accounts(self._machine))
             tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
             if self.config.aggregator is not None:

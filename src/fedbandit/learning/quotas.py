@@ -15,8 +15,6 @@ from numpy.typing import NDArray
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.protocol.clock import DAY_S
 
-UNITS_PER_REDEMPTION = 1_000
-"""A redemption cap is split in these units, so that it reaches every store. A print cap is split in whole prints."""
 LEAD_TIME_S = 2 * DAY_S
 """The first tranche precedes an offer's start by this much, so that an offline store can start on time."""
 UNDATED_LIFE_S = DAY_S
@@ -59,7 +57,7 @@ def compute_offsets(seeds: NDArray[np.uint64], store_indexes: NDArray[np.uint64]
     state = seeds + store_indexes * np.uint64(_GOLDEN_GAMMA)
     state = (state ^ state >> np.uint64(30)) * np.uint64(_FIRST_MULTIPLIER)
     state = (state ^ state >> np.uint64(27)) * np.uint64(_SECOND_MULTIPLIER)
-    offsets: FloatArray = (state >> np.uint64(40)) / 2.0**24
+    offsets: FloatArray = (state >> np.uint64(12)) / 2.0**52
     return offsets
 
 

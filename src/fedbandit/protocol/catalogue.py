@@ -180,6 +180,10 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
             return self
         return replace(self, offers=tuple(offer.limit_to_profile(store_id, profile) for offer in self.offers))
 
+    def get_cap_period(self, offer: Offer) -> tuple[float, float]:
+        """Return the period over which the offer's caps are spent. Its end can be infinite."""
+        return max(offer.start_s, self.campaign_start_s), offer.end_s or self.campaign_end_s or math.inf
+
     def pause_capped_offers(self) -> Self:
         """Return what a store without quotas may serve."""
         if not any(offer.has_cap for offer in self.offers):

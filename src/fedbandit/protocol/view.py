@@ -16,6 +16,7 @@ import msgspec
 
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_REPLY_BYTES, Count, Seconds, Tag
+from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant, QuotaHolder
 from fedbandit.protocol.store_profile import StoreProfile
 
 CHECKSUM_MODULUS = 2**61 - 1
@@ -102,11 +103,15 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An encoded list of the URLs that the store should try before those of its store.toml, or empty."""
     profile: StoreProfile | None = None
     """None if the request named its tag, and in a reply that several stores share."""
+    quota_grant: QuotaGrant | None = None
+    """Only in a complete view, for the store's holder."""
+    lacks_quotas: bool = False
+    """Whether there are rounds after the request's cursor, and no `quota_grant`. The store then names its holder."""
 
     @property
     def has_sections(self) -> bool:
-        sections = self.catalogue, self.estimates, self.offer_state, self.patch_part, self.profile
-        return any(each is not None for each in sections)
+        sections = self.catalogue, self.estimates, self.offer_state, self.patch_part, self.profile, self.quota_grant
+        return self.lacks_quotas or any(each is not None for each in sections)
 
 
 class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -137,6 +142,10 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Of its `store_urls`, and empty if those are. None if it takes no URLs."""
     profile_tag: Tag | None = None
     """None if it takes no profile."""
+    quota_cursor: QuotaCursor | None = None
+    """None unless the store's catalogue has a capped offer."""
+    quota_holder: QuotaHolder | None = None
+    """Only in a download that fetches quotas or reports a new rate, so that all other requests stay alike."""
 
 
 def compute_tag(encoded_section: bytes) -> bytes:

@@ -45,7 +45,7 @@ MAX_RENEWALS_PER_QUERY = 2_000
 """About 3 ms of the core's time."""
 
 _get_reported_fields = operator.attrgetter(
-    "token_hash", "client_version", "is_budget_exhausted", "own_budget", "known.profile_tag"
+    "token_hash", "client_version", "is_budget_exhausted", "own_budget", "known.profile_tag", "known.quota_holder"
 )
 
 

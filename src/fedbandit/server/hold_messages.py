@@ -77,4 +77,5 @@ def remove_personal_fields(known: KnownSections) -> KnownSections:
         notice_witness=None,
         urls_tag=None,
         profile_tag=None,
+        quota_holder=None,
     )

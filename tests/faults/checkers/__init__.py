@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from tests.faults.checkers import (
+    caps,
     changes,
     cohorts,
     decisions,
@@ -68,6 +69,7 @@ CHECKERS = {
         terminals.check_recall_delay,
         terminals.check_recalls_stay_obeyed,
     ),
+    "Caps": (caps.check_print_cap, caps.check_store_quotas, caps.check_offline_terminals_print_no_capped_offer),
     "Operations": (
         changes.check_offer_changes_are_durable,
         changes.check_recalls_are_in_every_reply,

@@ -1,11 +1,13 @@
 """P2: what a view means, and the order in which a client sees views."""
 
+import functools
 import itertools
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, fields
 
+from fedbandit.protocol.catalogue_formats import WHOLE_CATALOGUE_FORMAT, convert_catalogue
 from fedbandit.protocol.messages import UploadReply, ViewReply
 from fedbandit.protocol.patches import apply_patch
 from fedbandit.protocol.view import Checksum, ViewVersion, compute_tag
@@ -105,13 +107,22 @@ def check_replies_are_current(history: History) -> Iterator[str]:
 
 
 def check_one_version_has_one_view(history: History) -> Iterator[str]:
-    """A version and a segment determine the bytes of the view on every replica."""
+    """A version and a segment determine the bytes of the view on every replica.
+
+    A store of 0.3.0 gets a conversion of the catalogue, so every catalogue is compared in that form too.
+    """
     first_seen = {}
+    convert = functools.cache(lambda catalogue: catalogue and convert_catalogue(catalogue, WHOLE_CATALOGUE_FORMAT))
     for exchange, view in complete_views(history):
         key = (history.stores[exchange.store_id].segment, exchange.version)
-        for name in {field.name for field in fields(view)} - view.lacking_sections - {"lacking_sections"}:
-            first_exchange, first_value = first_seen.setdefault((key, name), (exchange, getattr(view, name)))
-            if getattr(view, name) != first_value:
+        names = {field.name for field in fields(view)} - view.lacking_sections - {"lacking_sections"}
+        values = {name: getattr(view, name) for name in names}
+        if "catalogue" in values:
+            is_converted = exchange.request.known.catalogue_format == WHOLE_CATALOGUE_FORMAT
+            values["converted catalogue"] = values.pop("catalogue") if is_converted else convert(view.catalogue)
+        for name, value in values.items():
+            first_exchange, first_value = first_seen.setdefault((key, name), (exchange, value))
+            if value != first_value:
                 yield f"{exchange} and {first_exchange} returned different views for {exchange.version}: {name}"
 
 

@@ -12,6 +12,7 @@ from fedbandit.admin.health import ReplicaReport, combine_gateways, wait_for_rep
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.gateway_health import print_gateways
+from fedbandit.cli.offer_caps import warn_about_suspended_grants
 from fedbandit.cli.output import json_option, write_json
 from fedbandit.cli.recovery_options import describe_unconfirmed_stores
 from fedbandit.cli.replica_health import DEGRADED_EXIT_CODE, exit_if_degraded, print_replicas, wait_option
@@ -25,6 +26,7 @@ from fedbandit.coordinator.admin.formatting import (
     format_share,
 )
 from fedbandit.coordinator.operator_changes.changes import ChangePosition
+from fedbandit.coordinator.state.genesis import FIRST_EPOCH
 from fedbandit.coordinator.state.time_correction import MAX_CLOCK_DIFFERENCE_S
 
 
@@ -59,6 +61,8 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     if any(each.status and each.status.max_cluster_version > chain.cluster_version for each in reports):
         click.echo("Once every replica and gateway runs the new release, run `fedbandit upgrade finalize`.")
     _print_restore_warnings(chain)
+    if chain.epoch > FIRST_EPOCH:
+        warn_about_suspended_grants(session.client.get_caps())
     for replica in (report.status for report in reports):
         if replica is not None and replica.settings_error:
             click.echo(f"Warning: a restore can lose changes, because {replica.name} {replica.settings_error}")

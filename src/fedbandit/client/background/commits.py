@@ -75,6 +75,7 @@ class Committer:
             or journal.error is not None
             or self.is_commit_outstanding
             or store.unsaved.tables
+            or store.decider.quotas.is_renewal_due
             or store.decider.traffic.checkout_count - self._snapshot_checkout_count >= BLOCK_ENTRY_COUNT
         ):
             return False
@@ -100,6 +101,10 @@ class Committer:
         """Take a snapshot and commit it. Return False if that fails, or if nothing has changed."""
         store, journal = self._store, self._store.dependencies.journal
         self.take_snapshot(now_s)
+        if store.database is not None and store.decider.quotas.is_renewal_due:
+            store.decider.quotas.prepare_leases(store.unsaved)
+            store.dependencies.copy_detector.expire_marker()
+            self.is_durable_commit_due = True
         is_checkpoint_due = now_s >= self._next_checkpoint_s
         self._schedule_commits(now_s, is_checkpoint_due)
         # Not with every commit: a late outcome causes one, and the saved time can shift the schedule after a reboot.
@@ -138,6 +143,8 @@ class Committer:
             self._written_count, self._saved_real_s = snapshot_count, time.monotonic()
             if self.is_durable_commit_due:
                 self._synced_count = snapshot_count
+            if store.decider.quotas.activate_leases():
+                store.synchronizer.schedule.request_download()
         self.is_durable_commit_due = False
         return True
 

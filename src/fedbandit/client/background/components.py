@@ -151,6 +151,7 @@ class Components:
             unsaved=self.unsaved,
             discard_evidence=self._discard_evidence,
             is_budget_exhausted=self.is_budget_exhausted,
+            quotas=self.decider.quotas,
         )
         self.exchanger = Exchanger(dependencies.transport, self.synchronizer, self.timeline)
         self.recall_offers()

@@ -28,6 +28,7 @@ from fedbandit.client.offers.payloads import Payloads
 from fedbandit.client.offers.terminal_ranking import TerminalRanking
 from fedbandit.client.offers.views import DecodedView, LatestCatalogue
 from fedbandit.client.offers.withholding import Withholding, restrict_catalogue
+from fedbandit.client.quotas.store_quotas import StoreQuotas
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer
 from fedbandit.client.storage.event_journal import DecisionEvent, EventJournal, OutcomeEvent, WithdrawalEvent
 from fedbandit.client.storage.records import Records, Section, Table
@@ -91,6 +92,16 @@ class Decider:
         self._saved_checkout_count = self.traffic.checkout_count
         self._holdout_random = random.Random(f"{store_id}/{self.traffic.checkout_count}")
         self.view = view
+        self.quotas = StoreQuotas(
+            self._lock,
+            self._learner,
+            self.traffic,
+            timeline,
+            saved,
+            view,
+            self._update_ranking,
+            is_original=is_original,
+        )
         self._offer_codes = OfferCodes(saved)
         self._keyless_count = self._unspent_count = 0
         self._shared_level: int | None = None
@@ -156,14 +167,14 @@ class Decider:
         """Only the first decision can be shared. Its companions then follow the view's prior instead of the learner.
 
         A coupon competes with the others on its receipt. If the learner chose those, one customer's outcome could
-        change many shared outcomes.
+        change many shared outcomes. The use of a quota could too, so those companions have no cap.
         """
         with self._lock:
             now_s, checkout_id = self._timeline.get_elapsed_s(), checkout.checkout_id
             first = self._decide_checkout(checkout, now_s)
             self.max_receipt_offer_count = max(self.max_receipt_offer_count, count)
             is_shared = first.decision_id in self._shared.awaiting_indexes
-            candidates = dict.fromkeys(self._public_ranking)
+            candidates = dict.fromkeys(self._uncapped_ranking if is_shared else self._public_ranking)
             if checkout.eligible_offer_ids is not None:
                 candidates = {each: None for each in candidates if each in checkout.eligible_offer_ids}
             offer_id, decisions, levels = first.offer_id, [first], checkout.match_levels
@@ -223,11 +234,12 @@ class Decider:
         return self._rank_offers()
 
     def _rank_offers(self) -> list[RankedOffer]:
+        """Whoever prints from a ranking has no lease, so it omits the capped offers."""
         with self._lock:
             campaign_s = self._timeline.get_campaign_s()
             self._update_offers(campaign_s)
             ranking = self._public_ranking if self._is_holdout else self._learner.ranking.sort_offers()
-            offers = [self._offers[offer_id] for offer_id in ranking]
+            offers = [self._offers[offer_id] for offer_id in ranking if offer_id not in self._capped_offers]
         return [RankedOffer(each.offer_id, self._withholding.get_remaining_s(each, campaign_s)) for each in offers]
 
     def get_terminal_ranking(self) -> TerminalRanking:
@@ -270,7 +282,7 @@ class Decider:
         If a signal handler has interrupted a call, that call's lock is released meanwhile, for the background thread.
         """
         with self._lock:
-            self._is_closed = True
+            self._is_closed = self.quotas.is_closing = True
         held_count = 0
         with suppress(RuntimeError):  # This thread does not hold the lock.
             while True:
@@ -336,6 +348,7 @@ class Decider:
                 earliest_seal_s=earliest_seal_s + offset_s,
                 report_lag_s=report_lag_s,
                 has_levels=self._has_levels and not self._is_masking,  # A cohort adds up the runs of all levels.
+                shared_limits=self.quotas.shared_limits,
                 view_age_s=math.inf if self.view is None else now_s - self.view.confirmed_s + self._timeline.missing_s,
             )
             self._planned_checkout_count, self._keyless_count, self._unspent_count = self.traffic.checkout_count, 0, 0
@@ -411,6 +424,8 @@ class Decider:
             self._learner.sample_levels(levels, eligible_offer_ids)
         if shared is not None and self._shared_level is not None:
             is_shared &= get_match_level(levels, shared.offer_id) == self._shared_level
+        if shared is not None and not is_shared and shared.offer_id in self._capped_offers:
+            self.quotas.transfer_shared_print(shared.offer_id)
         offer_id = shared.offer_id if shared and is_shared else self._select_private_offer(eligible_offer_ids, levels)
         decision = self._add_decision(offer_id, now_s, is_shared, levels)
         if shared is not None:
@@ -423,13 +438,20 @@ class Decider:
     def _select_private_offer(
         self, eligible_offer_ids: Collection[str] | None, match_levels: dict[str, int] | None
     ) -> str | None:
-        if not self._is_holdout:
-            ranking = self._learner.ranking
-            if match_levels is not None:
-                return ranking.select_matched_offer(match_levels, eligible_offer_ids)
-            return ranking.leader_id if eligible_offer_ids is None else ranking.select_best_offer(eligible_offer_ids)
-        offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
-        return self._holdout_random.choice(offer_ids) if offer_ids else None
+        ranking = self._learner.ranking
+        if self._is_holdout:
+            offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
+            offer_ids = [each for each in offer_ids if each not in self._capped_offers or ranking.has_value(each)]
+            offer_id = self._holdout_random.choice(offer_ids) if offer_ids else None
+        elif match_levels is not None:
+            offer_id = ranking.select_matched_offer(match_levels, eligible_offer_ids)
+        else:
+            offer_id = (
+                ranking.leader_id if eligible_offer_ids is None else ranking.select_best_offer(eligible_offer_ids)
+            )
+        if offer_id is not None and offer_id in self._capped_offers and not self.quotas.use_private_print(offer_id):
+            return None
+        return offer_id
 
     def _add_decision(
         self, offer_id: str | None, now_s: float, is_shared: bool, match_levels: dict[str, int] | None
@@ -542,6 +564,8 @@ class Decider:
         offer_id = planner.select_shared_offer()
         if offer_id is None or offer_id not in self._windows_s:
             return None
+        if offer_id in self._capped_offers and not self.quotas.use_shared_print(offer_id):
+            return None
         return SharedDecision(offer_id, campaign_s, key_hash, None)
 
     def _apply_offers(self) -> None:
@@ -564,12 +588,16 @@ class Decider:
                 with self._lock:
                     self._learner.finish_refresh(job)
 
+    def _update_ranking(self) -> None:
+        self._update_offers(self._timeline.get_campaign_s())
+
     def _update_offers(self, campaign_s: float) -> None:
         """No previous ranking covers a change of the active offers, so its refresh holds the lock."""
         if not self._active_since_s <= campaign_s < self._active_until_s:
             self._set_offers(campaign_s)
         self._open.windows_s, self._open.campaign_offset_s = self._all_windows_s, self._timeline.campaign_offset_s
         self._set_learner_clock()
+        self.quotas.update_learner()
         if not self._learner.has_ranking:
             self._learner.advance(campaign_s)
 
@@ -592,7 +620,7 @@ class Decider:
         return [
             RankedOffer(offer.offer_id, withholding.get_remaining_s(offer, campaign_s))
             for offer in withholding.pause_offers(campaign_s).offers
-            if offer.is_active(campaign_s)
+            if offer.is_active(campaign_s) and not offer.has_cap
         ]
 
     def _create_withholding(self, catalogue: Catalogue) -> Withholding:
@@ -633,6 +661,8 @@ class Decider:
         self._uses_existing_system: bool = catalogue.uses_existing_system
         if self._is_holdout:
             self._holdout_random.shuffle(self._public_ranking)
+        self._capped_offers: Collection[str] = self.quotas.set_catalogue(catalogue)
+        self._uncapped_ranking = [each for each in self._public_ranking if each not in self._capped_offers]
         self._all_windows_s = {offer.offer_id: max(offer.outcome_window_s, self._min_window_s) for offer in offers}
         self._windows_s = {offer_id: self._all_windows_s[offer_id] for offer_id in prior_values}
         self._max_window_s = max(self._windows_s.values(), default=0.0)

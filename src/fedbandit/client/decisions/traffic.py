@@ -6,11 +6,15 @@ import msgspec
 
 from fedbandit.learning.constants import MIN_UNSPENT_SHARE
 from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.quotas import QuotaHolder, classify_rate
 
 MIN_OBSERVED_S = 1.0
 RATE_STEPS_PER_DOUBLING = 2
 RECENT_CHECKOUT_COUNT = 1_000
 MIN_RECENT_CHECKOUT_COUNT = 100
+MIN_REPORTED_CHECKOUT_COUNT = 30
+SETTLED_DURATION_S = -math.expm1(-1) * DAY_S
+"""The `weighted_duration_s` after a day."""
 
 
 class Traffic(msgspec.Struct, array_like=True):
@@ -38,6 +42,12 @@ class Traffic(msgspec.Struct, array_like=True):
         """The planner then starts no plan without keyless budget."""
         has_enough_checkouts = self.recent_count >= MIN_RECENT_CHECKOUT_COUNT
         return has_enough_checkouts and self.recent_unspent_count < MIN_UNSPENT_SHARE * self.recent_count
+
+    def describe_holder(self, holder_id: bytes) -> QuotaHolder:
+        if self.updated_count < MIN_REPORTED_CHECKOUT_COUNT:
+            return QuotaHolder(holder_id)
+        is_settled = self.weighted_duration_s >= SETTLED_DURATION_S
+        return QuotaHolder(holder_id, classify_rate(self.checkouts_per_day), is_settled)
 
     def update_rate(self, now_s: float) -> None:
         """Advance an exponentially weighted rate with a time constant of one day.

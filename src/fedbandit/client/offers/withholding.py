@@ -55,9 +55,13 @@ def restrict_catalogue(catalogue: Catalogue, latest: Catalogue) -> Catalogue:
 
 
 def _restrict_offer(offer: Offer, latest: Offer | None) -> Offer:
-    if latest is None or latest.is_paused:
+    if latest is None or latest.is_paused or _has_new_cap(offer, latest):
         return replace(offer, is_paused=True)
     return offer.limit_serving(latest.start_s, latest.end_s, latest.max_view_age_s)
+
+
+def _has_new_cap(offer: Offer, latest: Offer) -> bool:
+    return bool((latest.print_cap and not offer.print_cap) or (latest.redemption_cap and not offer.redemption_cap))
 
 
 def is_restriction(catalogue: Catalogue, latest: Catalogue) -> bool:

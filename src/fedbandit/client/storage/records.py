@@ -47,6 +47,7 @@ class Section(enum.IntEnum):
     SNAPSHOT_NUMBER = 90
     JOURNAL_POSITION = 91
     RECENT_TOTALS = 95
+    QUOTAS = 100
     FIRST_LAST_CHECKOUT = 10_000
     """Starts the range of `last_checkouts`, which has one row for each stream."""
     FIRST_DAY_TOTALS = 1_000_000

@@ -18,6 +18,7 @@ from fedbandit.client.budget.sealed_increments import IncrementState, SealedIncr
 from fedbandit.client.offers.view_receiver import ViewReceiver
 from fedbandit.client.offers.views import DecodedView, LatestCatalogue, save_view
 from fedbandit.client.offers.withholding import is_restriction
+from fedbandit.client.quotas.store_quotas import StoreQuotas
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.client.sync.download_schedule import DownloadSchedule
 from fedbandit.client.sync.failover import MAX_BACKOFF_S, Failover, select_learned_urls
@@ -97,6 +98,7 @@ class Synchronizer:
         unsaved: Records,
         discard_evidence: Callable[[], None],
         is_budget_exhausted: Callable[[], bool],
+        quotas: StoreQuotas,
     ) -> None:
         self._store_id = store_id
         self._is_masking = is_masking
@@ -107,6 +109,7 @@ class Synchronizer:
         self._unsaved = unsaved
         self._discard_evidence = discard_evidence
         self._is_budget_exhausted = is_budget_exhausted
+        self._quotas = quotas
         self.view = view
         self.receiver = ViewReceiver(initial_catalogue, view, store_id)
         self.latest_catalogue = latest_catalogue
@@ -146,6 +149,7 @@ class Synchronizer:
         if not self._is_grant_unused and now_s >= max(self._download_deadline_s, self.schedule.next_request_s):
             sealed = None
         self._is_grant_unused = False
+        known = self._quotas.add_cursor(known, is_download=sealed is None)
         message: messages.Message
         if sealed is None:
             self._download_deadline_s = math.inf
@@ -252,7 +256,7 @@ class Synchronizer:
         if view is None or reply.ledger is None:
             self._handle_incomplete_view(request, reply.view, now_s)
             return
-        is_unchanged = previous is not None and view.tags == previous.tags
+        is_unchanged = previous is not None and view.tags == previous.tags and reply.view.quota_grant is None
         self._observe_ledger(reply.view.version, reply.ledger)
         self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + reply_byte_count)
         if hold is not None and self.view is view and is_unchanged:
@@ -351,8 +355,11 @@ class Synchronizer:
 
     def _observe_ledger(self, version: ViewVersion, ledger: messages.Ledger) -> None:
         self._check_version(version)
+        is_same_epoch = version.epoch == self._uploader.epoch
         if self._uploader.observe_ledger(version, ledger):
             self._discard_evidence()
+            if is_same_epoch:  # The copy detector misses a snapshot of the whole machine.
+                self._quotas.forfeit_quotas()
 
     def _accept_view(
         self, view: View, decoded_view: DecodedView, ledger: messages.Ledger, now_s: float, byte_count: int
@@ -374,6 +381,9 @@ class Synchronizer:
         self._timeline.set_coordinator_time(
             view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number
         )
+        self._quotas.accept_view(decoded_view.catalogue, view.quota_grant, lacks_quotas=view.lacks_quotas)
+        if view.lacks_quotas:
+            self.schedule.request_download()
         failure = self._get_upload_failure()
         self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
         if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:

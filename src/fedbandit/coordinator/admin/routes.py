@@ -5,10 +5,12 @@ from typing import NamedTuple
 
 from fedbandit.coordinator.admin import dashboard, handlers, schema
 from fedbandit.coordinator.admin.addresses import get_addresses
+from fedbandit.coordinator.admin.caps import get_caps
 from fedbandit.coordinator.admin.guards import FormHandler, guard_api, guard_form, guard_page
 from fedbandit.coordinator.admin.handlers import BINARY_TYPE, CSV_TYPE, METRICS_TYPE
 from fedbandit.coordinator.admin.openapi import PROBE_OPERATIONS, STORE_OPERATIONS, Operation, build_document
 from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry
+from fedbandit.coordinator.caps.report import CAPS_PATH, CapsReport
 from fedbandit.coordinator.console import (
     audit_page,
     campaign_form,
@@ -67,6 +69,11 @@ _API_ROUTES = [
         Permission.READ,
         handlers.get_offers,
         Operation("GET", schema.OFFERS_PATH, "Get the catalogue", {JSON_TYPE: Catalogue}),
+    ),
+    ApiRoute(
+        Permission.READ,
+        get_caps,
+        Operation("GET", CAPS_PATH, "List the caps, and what stores have been granted", {JSON_TYPE: CapsReport}),
     ),
     ApiRoute(
         Permission.READ,

@@ -44,6 +44,8 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
             _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
             _check_filter(state, offer, listed.get(offer.offer_id, Offer("")))
         _check_catalogue_size(state, change)
+    elif isinstance(change, changes.ResumeGrants) and not change.forfeits_caps:
+        _check_surviving_copies(state)
     elif isinstance(change, changes.AddUser | changes.RemoveUser):
         check_user_change(state, change)
     elif isinstance(change, changes.UpsertStores) and change.profiles:
@@ -145,6 +147,19 @@ def _check_minima(change: changes.Change) -> None:
             raise InputError(f"value must be at least {MIN_OFFER_VALUE:g}")
     if any(limit is not None and limit < MIN_PERIOD_LIMIT for limit in period_limits):
         raise InputError(f"period_limit is in nanoepsilon, and must be at least {MIN_PERIOD_LIMIT}")
+
+
+def _check_surviving_copies(state: CoordinatorState) -> None:
+    """A released round is in the copies of a majority, so only the reports of a majority are sure to include it."""
+    if state.recovery is None or state.grant_status != "suspended":
+        return
+    replica_count = max((report.replica_count for report in state.logged_time.reports.values()), default=1)
+    copy_count = len({*state.recovery.report_versions, *state.quotas.restorer_names})
+    if 2 * copy_count <= replica_count:
+        raise InputError(
+            f"only {copy_count} of {replica_count} replicas have reported a settings.backup from before the restore, "
+            "so grants may be lost; start the others, or add --forfeit"
+        )
 
 
 def _check_holdout(state: CoordinatorState, change: changes.SetHoldout) -> None:

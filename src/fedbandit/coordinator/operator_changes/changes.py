@@ -147,6 +147,15 @@ class ConfirmNewStores(OperatorChange, frozen=True, tag="confirm_new_stores"):
     store_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_STORE_COUNT)]
 
 
+class ResumeGrants(OperatorChange, frozen=True, tag="resume_grants"):
+    """After a restore, states that the recorded grants of all capped offers are complete."""
+
+    epoch: Count
+    """It resumes grants only in this epoch, so that repeating it after another restore does not."""
+    forfeits_caps: bool = False
+    """If they may be incomplete: every listed cap first counts as wholly granted."""
+
+
 class SetAggregator(OperatorChange, frozen=True, tag="set_aggregator"):
     """Replaces the aggregator by one that has no batches. Increments masked for the previous one are refused."""
 
@@ -210,6 +219,7 @@ Change = (
     | SetHoldout
     | SetAdminToken
     | ConfirmNewStores
+    | ResumeGrants
     | SetAggregator
     | SetDefaultBudget
     | SetTime

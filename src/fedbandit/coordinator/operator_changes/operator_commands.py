@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.differences import Origin, build_entry
 from fedbandit.coordinator.audit.trail import add_entry
+from fedbandit.coordinator.caps.records import GrantStatus, OfferGrant
+from fedbandit.coordinator.caps.transitions import check_lowered_caps, forfeit_caps
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict, record_stripes
@@ -64,6 +66,8 @@ class Plan:
     holdout_design: HoldoutDesign | None = None
     """Only with `holdout_offer_ids`."""
     cluster_version: int | None = None
+    offer_grants: dict[str, OfferGrant] | None = None
+    grant_status: GrantStatus | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
@@ -154,6 +158,10 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.gateways = plan.gateways
     if plan.cluster_version is not None:
         state.raise_cluster_version(plan.cluster_version)
+    if plan.offer_grants is not None:
+        state.offer_grants = plan.offer_grants
+    if plan.grant_status is not None:
+        state.grant_status = plan.grant_status
     if plan.store_urls is not None:
         state.store_urls = plan.store_urls
     if plan.default_budget is not None:
@@ -246,6 +254,7 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             return _plan_accounts(state, [_set_budget(state, each, change, keeps_period_start) for each in accounts])
         case changes.UpsertOffers():
             _check_unique("offer_id", (offer.offer_id for offer in change.offers))
+            check_lowered_caps(state, change.offers, listed)
             upserted = {offer.offer_id: offer for offer in change.offers}
             return _plan_offers(state, change.offers, listed.keys() - upserted.keys() if change.retires_others else ())
         case changes.UpdateOffers():
@@ -270,6 +279,8 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             return Plan(
                 _count_changes([(state.admin_token_hash, change.token_hash)]), admin_token_hash=change.token_hash
             )
+        case changes.ResumeGrants():
+            return _plan_resumption(state, change)
         case changes.SetAggregator():
             return _plan_aggregator(state, change)
         case changes.SetGateway():
@@ -410,6 +421,16 @@ def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
         design = replace(design, end_s=state.time_ms / 1000)
     summary = ChangeSummary(updated_count=len(accounts))
     return Plan(summary, accounts, holdout_offer_ids=change.offer_ids, holdout_design=design)
+
+
+def _plan_resumption(state: CoordinatorState, change: changes.ResumeGrants) -> Plan:
+    status, grants = state.grant_status, forfeit_caps(state) if change.forfeits_caps else state.offer_grants
+    if change.epoch == state.version.epoch and status != "forfeited":
+        status = "forfeited" if change.forfeits_caps else "active"
+        if status == "active" and state.quotas.has_lost_rounds:
+            raise InputError("a store has received quotas that the restore has lost; add --forfeit")
+    summary = _count_changes([((state.grant_status, state.offer_grants), (status, grants))])
+    return Plan(summary, offer_grants=grants, grant_status=status)
 
 
 def _plan_aggregator(state: CoordinatorState, change: changes.SetAggregator) -> Plan:

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.trail import merge_trails
+from fedbandit.coordinator.caps.transitions import list_round_counts, merge_grants, suspend_grants
 from fedbandit.coordinator.operator_changes.change_conflicts import record_stripes
 from fedbandit.coordinator.operator_changes.changes import ChangeSummary
 from fedbandit.coordinator.operator_changes.operator_commands import (
@@ -89,6 +90,8 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         gateways=state.gateways,
         store_urls=state.store_urls,
         cluster_version=state.cluster_version,
+        offer_grants=state.offer_grants,
+        round_counts=list_round_counts(state),
     )
 
 
@@ -96,6 +99,7 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     settings = capture_settings(state, ())
     if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
         state.aggregation.unrecorded_replay_epoch = state.version.epoch
+    suspend_grants(state)
     state.version = ViewVersion(epoch, 0)
     state.results = replace(get_current_results(state), inherited_ms=settings.results.until_ms or 0)
     state.recovery = Recovery(
@@ -160,6 +164,7 @@ def merge_settings(
     _merge_stores(state, settings.accounts, settings.contacts)
     state.past_segment_limits = segment_limits  # `write_plan` has dated the copy's changes as new ones.
     _merge_segment_limits(state, settings)
+    merge_grants(state, settings.offer_grants, settings.round_counts)
     state.offer_archive.add_hashes(settings.archived_id_hashes)
     results = settings.results
     if settings.time_correction_number < state.logged_time.correction_number:  # Every later copy has priority.

@@ -6,6 +6,7 @@ from typing import Self
 import msgspec
 
 from fedbandit.coordinator.audit.trail import AuditTrail
+from fedbandit.coordinator.caps.records import OfferGrant
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
@@ -60,6 +61,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     store_urls: tuple[str, ...] = ()
     holdout_design: HoldoutDesign | None = None
     cluster_version: int = FIRST_CLUSTER_VERSION
+    offer_grants: dict[str, OfferGrant] = {}
+    round_counts: dict[int, int] = {}
+    """By epoch, the rounds of tranches that `offer_grants` includes."""
 
     @property
     def last_change(self) -> ChangePosition:

@@ -2,7 +2,7 @@
 
 Invariants:
 - A copy from another epoch is replaced only after the log holds it.
-- The log says that a replica has mirrored a change only after its copy is on disk.
+- The log says that a replica has mirrored a change or a round of tranches only after its copy is on disk.
 """
 
 import asyncio
@@ -41,7 +41,7 @@ T = TypeVar("T")
 POLL_INTERVAL_S = 0.1
 MAX_DUTY_CYCLE = 0.05
 MAX_DELAY_S = 2.0
-"""Both limit the writes that first contacts cause. An operator change is written at once."""
+"""Both limit the writes that first contacts cause. An operator change or a round is written at once."""
 RETRY_DELAY_S = 30.0
 WRITE_TIMEOUT_S = 30.0
 """For the write, and for the read that precedes it."""
@@ -139,6 +139,7 @@ class SettingsMirror:
         self._cursor = StoreChangeCursor()
         self._last_write: _LastWrite | None = None
         self._mirrored_position: ChangePosition | None = None
+        self._mirrored_round_count = 0
         self._start_position: tuple[ViewVersion, int] | None = None
         """A single replica's `version` and `change_count` at its start, until this process first writes the copy."""
         self.error: str | None = None
@@ -177,7 +178,7 @@ class SettingsMirror:
     async def wait_for_majority(self) -> bool:
         """Return whether the copies of a majority have every change up to now, within `MAJORITY_TIMEOUT_S`."""
         expected = self._machine.state.change_position
-        replica_count = max(len(self._config.replication.members), self._group_commit.log.get_status().voter_count)
+        replica_count = self._count_replicas()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(MAJORITY_TIMEOUT_S):
                 while (
@@ -187,13 +188,24 @@ class SettingsMirror:
                 return True
         return False
 
+    def _count_replicas(self) -> int:
+        return max(len(self._config.replication.members), self._group_commit.log.get_status().voter_count)
+
+    def _is_report_due(self, state: CoordinatorState) -> bool:
+        has_new_rounds = self._mirrored_round_count > state.quotas.mirrored_counts.get(self._config.name, 0)
+        return has_new_rounds or state.change_position != state.mirrored_changes.get(self._config.name)
+
     async def run(self) -> None:
         next_write_s = 0.0
         while True:
             state, start_s = self._machine.state, time.monotonic()
             is_expired = self._last_write is None or start_s >= self._last_write.expiry_s
             has_changes = self._cursor.has_changes(state) and start_s >= next_write_s
-            if is_expired or has_changes or state.change_position != self._mirrored_position:
+            is_urgent = (state.change_position, state.quotas.round_count) != (
+                self._mirrored_position,
+                self._mirrored_round_count,
+            )
+            if is_expired or has_changes or is_urgent:
                 try:
                     await self._update_copy()
                 except OSError as error:
@@ -204,9 +216,12 @@ class SettingsMirror:
                     await asyncio.sleep(POLL_INTERVAL_S)
                 self.error, end_s = None, time.monotonic()
                 next_write_s = end_s + min(POLL_INTERVAL_S + (end_s - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S)
-            elif state.change_position != state.mirrored_changes.get(self._config.name):
+            elif self._is_report_due(state):
+                counts = self._mirrored_round_count, self._count_replicas()
                 try:
-                    await self._group_commit.commit(ReportMirroredChange(self._config.name, state.change_position))
+                    await self._group_commit.commit(
+                        ReportMirroredChange(self._config.name, state.change_position, *counts)
+                    )
                 except LogUnavailableError:
                     await asyncio.sleep(POLL_INTERVAL_S)
             else:
@@ -224,7 +239,8 @@ class SettingsMirror:
             self._check_log_position(copy)
             self._start_position = None
         state = self._machine.state
-        position, store_ids = state.change_position, self._cursor.read_store_ids(state)
+        position, round_count = state.change_position, state.quotas.round_count
+        store_ids = self._cursor.read_store_ids(state)
         if last and store_ids is not None and last.stamp.size < last.max_size and time.monotonic() < last.expiry_s:
             settings = capture_update(state, store_ids)
             if stamp := await self._call_on_disk(_append_settings, settings, last):
@@ -238,7 +254,7 @@ class SettingsMirror:
                 )
                 self._last_write = _LastWrite(settings.omit_stores(), stamp, max_size, expiry_s)
         if self._last_write is not None:
-            self._mirrored_position = position
+            self._mirrored_position, self._mirrored_round_count = position, round_count
 
     async def _read_settings(self) -> Settings | None:
         """Return None if the copy is absent or invalid. Raises `OSError`."""

@@ -7,6 +7,9 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from fedbandit.coordinator.caps.records import ClaimQuotas
+from fedbandit.coordinator.caps.serving import build_quota_grant, has_current_quotas
+from fedbandit.coordinator.caps.transitions import check_claim
 from fedbandit.coordinator.serving.sections import EMPTY_SECTION, ReplySections, SectionCache
 from fedbandit.coordinator.serving.witnesses import build_witness
 from fedbandit.coordinator.state.accounts import Account, RetainedGrant
@@ -49,8 +52,8 @@ class Audience(NamedTuple):
 class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     store_id: str
     token_hash: bytes
-    command: Reserve | Merge | Resend | None
-    """None for a download."""
+    command: Reserve | Merge | Resend | ClaimQuotas | None
+    """None for a download that names no holder of quotas."""
     known: KnownSections | None
     """None for a reservation, whose reply has no view."""
     client_version: str | None = None
@@ -72,10 +75,11 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.ViewRequest)
+    holder, cursor = request.known.quota_holder, request.known.quota_cursor
     return StoreRequest(
         request.store_id,
         token_hash,
-        None,
+        None if holder is None or cursor is None else ClaimQuotas(request.store_id, token_hash, holder, cursor),
         request.known,
         client_version=request.client_version,
         hold=request.hold,
@@ -189,6 +193,8 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult
         return check_reserve(state, command)
     if type(command) is Merge:
         return check_merge(state, command)
+    if type(command) is ClaimQuotas and not request.has_waited:  # A wiped store's earlier state can have sent it.
+        return check_claim(state, command)
     if isinstance(command, Resend):
         results = check_resend(state, command)
         if account := next((each for each in results if isinstance(each, Account)), None):
@@ -218,7 +224,8 @@ def has_current_profile(account: Account, profile_tag: bytes | None) -> bool:
 def is_hold_valid(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> bool:
     """Return whether the store lacks at most the model."""
     is_time_current = known.time_correction_number in (None, state.logged_time.correction_number)
-    return is_time_current and known.catalogue_tag == get_catalogue(state, audience, known).tag
+    is_current = is_time_current and has_current_quotas(state, known)
+    return is_current and known.catalogue_tag == get_catalogue(state, audience, known).tag
 
 
 def build_notice(
@@ -297,7 +304,8 @@ def build_view(state: CoordinatorState, account: Account, request: StoreRequest,
     assert known is not None
     catalogue, model = get_catalogue(state, account, known), get_model(state, account, known)
     profile = None if has_current_profile(account, known.profile_tag) else account.profile or EMPTY_PROFILE
-    if request.held_s < request.estimates_delay_s and known.catalogue_tag == catalogue.tag and profile is None:
+    needs_complete_view = profile is not None or not has_current_quotas(state, known)
+    if request.held_s < request.estimates_delay_s and known.catalogue_tag == catalogue.tag and not needs_complete_view:
         sections = ReplySections(lacks_estimates=known.estimates_tag != model.tag)
     else:
         sections = _section_cache.select_sections(known, catalogue, model, state.version.epoch, is_held=request.is_held)
@@ -306,9 +314,13 @@ def build_view(state: CoordinatorState, account: Account, request: StoreRequest,
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
     urls, urls_tag = _encode_store_urls(state.list_store_urls())
     witness = build_witness(state, account, witness_key)
-    return _assemble_view(
+    view = _assemble_view(
         state, sections, checksum, witness, None if known.urls_tag in (None, urls_tag) else urls, profile
     )
+    if has_current_quotas(state, known) or sections.lacks_catalogue or sections.lacks_estimates:
+        return view
+    grant = build_quota_grant(state, account.index, known) if type(request.command) is ClaimQuotas else None
+    return msgspec.structs.replace(view, quota_grant=grant, lacks_quotas=grant is None)
 
 
 @functools.lru_cache(1)

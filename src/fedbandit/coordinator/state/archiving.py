@@ -50,6 +50,8 @@ def _remove_offers(state: CoordinatorState, offer_ids: list[str]) -> None:
     for offer_id in offer_ids:
         state.past_segment_limits.pop(state.offer_numbers.pop(offer_id), None)
         del state.offer_archive.retirements_ms[offer_id]
+    if not state.offer_grants.keys().isdisjoint(offer_ids):
+        state.offer_grants = {key: each for key, each in state.offer_grants.items() if key in state.offer_numbers}
     state.offer_archive.freed_count += len(offer_ids)
     state.offer_archive.add_ids(offer_ids)
     # The group "listing" stays, or a late copy of the settings would undo the retirement.

@@ -9,6 +9,7 @@ from typing import final
 import msgspec
 
 from fedbandit.coordinator.audit.trail import Interface
+from fedbandit.coordinator.caps.records import ClaimQuotas, GrantRound, ReclaimQuotas
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.results.records import ResultsUpdate
@@ -254,6 +255,9 @@ class ReportMirroredChange(LoggedCommand, frozen=True, tag=31):
 
     replica_name: str
     position: ChangePosition
+    round_count: int = 0
+    """The rounds of tranches that it includes."""
+    replica_count: int = 1
 
 
 class CloseCohorts(LoggedCommand, frozen=True, tag=6):
@@ -362,4 +366,7 @@ Command = (
     | ReportRollback
     | StartSession
     | EndSession
+    | ClaimQuotas
+    | GrantRound
+    | ReclaimQuotas
 )

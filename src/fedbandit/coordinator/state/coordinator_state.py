@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from fedbandit.coordinator.audit.trail import AuditTrail
+from fedbandit.coordinator.caps.records import GrantStatus, OfferGrant, QuotaState
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
@@ -228,6 +229,11 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     offer_archive: OfferArchive = msgspec.field(default_factory=OfferArchive)
     unlisted_offer_count: int = 0
     """How many offers got their number from an increment, because a restored backup lacked them."""
+
+    offer_grants: dict[str, OfferGrant] = {}
+    """By ID, until the offer is archived. It is replaced, never mutated."""
+    grant_status: GrantStatus = "active"
+    quotas: QuotaState = msgspec.field(default_factory=QuotaState)
 
     merged_count: int = 0
     eviction_count: int = 0

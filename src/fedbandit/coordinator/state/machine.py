@@ -9,6 +9,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
+from fedbandit.coordinator.caps.records import ClaimQuotas, GrantRound, ReclaimQuotas
+from fedbandit.coordinator.caps.transitions import apply_quota_command, record_mirrored_rounds
 from fedbandit.coordinator.operator_changes.changes import SetCampaign
 from fedbandit.coordinator.operator_changes.operator_commands import apply_operator_command, plan_change, write_plan
 from fedbandit.coordinator.restore.epochs import apply_ledger_report, apply_settings_report, mark_released_restore
@@ -101,6 +103,10 @@ class CoordinatorMachine:
                 apply_ledger_report(state, command)
             elif isinstance(command, ReportMirroredChange):
                 state.mirrored_changes[command.replica_name] = command.position
+                if command.position.epoch == state.version.epoch:
+                    record_mirrored_rounds(state, command.replica_name, command.round_count, command.replica_count)
+            elif isinstance(command, ClaimQuotas | GrantRound | ReclaimQuotas):
+                apply_quota_command(state, command)
             else:
                 apply_cohort_command(state, command)
 

@@ -1,0 +1,1 @@
+"""A store's quotas of capped offers."""

@@ -1,0 +1,144 @@
+"""Connects a store's quota balances to its requests, its commits and its learner.
+
+Invariant: the learner never selects an offer whose private lease is used up.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from contextlib import AbstractContextManager
+
+from msgspec.structs import replace
+
+from fedbandit.client.decisions.traffic import Traffic
+from fedbandit.client.offers.views import DecodedView
+from fedbandit.client.quotas.balances import QuotaBalances
+from fedbandit.client.storage.records import Records
+from fedbandit.client.timeline import Timeline
+from fedbandit.learning.store.learner import StoreLearner
+from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.quotas import QuotaGrant, QuotaHolder
+from fedbandit.protocol.view import KnownSections
+
+
+class StoreQuotas:
+    """The decider holds `lock` when it calls a method. The methods for the background thread take it."""
+
+    def __init__(
+        self,
+        lock: AbstractContextManager[object],
+        learner: StoreLearner,
+        traffic: Traffic,
+        timeline: Timeline,
+        saved: Records,
+        view: DecodedView | None,
+        update_ranking: Callable[[], None],
+        *,
+        is_original: bool,
+    ) -> None:
+        """`update_ranking` calls `update_learner`, and then refreshes a learner that lacks a ranking."""
+        self._update_ranking = update_ranking
+        self._lock, self._learner, self._traffic, self._timeline = lock, learner, traffic, timeline
+        self._balances = QuotaBalances(saved, traffic.checkout_count, is_original=is_original)
+        self._blocked_ids: set[str] = set()
+        self._is_learner_outdated = False
+        self._has_capped_view = view is not None and _has_caps(view.catalogue)
+        self._claiming_id = self._get_holder_id()
+        self._sent_holder: QuotaHolder | None = None
+        self._reported_holder: QuotaHolder | None = None
+        self.is_closing = False
+
+    @property
+    def shared_limits(self) -> Mapping[str, int]:
+        return self._balances.shared_limits
+
+    def set_catalogue(self, catalogue: Catalogue) -> Collection[str]:
+        """Return the IDs of its capped offers. No decision may precede the next `update_learner`."""
+        had_caps = bool(self._balances.capped_offers)
+        self._balances.set_catalogue(catalogue)
+        self._is_learner_outdated |= had_caps or bool(self._balances.capped_offers)
+        return self._balances.capped_offers
+
+    def update_learner(self) -> None:
+        """The learner can then lack a ranking."""
+        if self._is_learner_outdated:
+            self._is_learner_outdated = False
+            self._learner.set_quotas(self._balances.build_pacing_quotas())
+            self._update_limits()
+
+    def use_private_print(self, offer_id: str) -> bool:
+        is_allowed = self._balances.use_private_print(offer_id)
+        if not self._balances.has_private_print(offer_id):
+            self._blocked_ids.add(offer_id)
+            self._learner.set_blocked(offer_id, True)
+        return is_allowed
+
+    def use_shared_print(self, offer_id: str) -> bool:
+        return self._balances.use_shared_print(offer_id)
+
+    def transfer_shared_print(self, offer_id: str) -> None:
+        self._balances.transfer_shared_print(offer_id)
+        if offer_id in self._blocked_ids:
+            self._blocked_ids.remove(offer_id)
+            self._learner.set_blocked(offer_id, False)
+
+    def add_cursor(self, known: KnownSections, *, is_download: bool) -> KnownSections:
+        """For the background thread, like all that follow. Call it for each request."""
+        self._sent_holder = None
+        if (holder_id := self._get_holder_id()) is None:
+            return known
+        if is_download and (holder := self._traffic.describe_holder(holder_id)) != self._reported_holder:
+            self._sent_holder = holder
+        return replace(known, quota_cursor=self._balances.cursor, quota_holder=self._sent_holder)
+
+    def accept_view(self, catalogue: Catalogue, grant: QuotaGrant | None, *, lacks_quotas: bool) -> None:
+        self._reported_holder = None if lacks_quotas else self._sent_holder or self._reported_holder
+        self._has_capped_view = _has_caps(catalogue)
+        with self._lock:
+            self._balances.accept_view(catalogue, grant, self._timeline.get_campaign_s())
+            self._is_learner_outdated |= grant is not None
+
+    def forfeit_quotas(self) -> None:
+        with self._lock:
+            self._balances.forfeit_quotas()
+            self._is_learner_outdated = True
+            self._update_limits()
+
+    @property
+    def is_renewal_due(self) -> bool:
+        return self._balances.is_renewal_due(self._traffic.checkout_count, is_closing=self.is_closing)
+
+    def prepare_leases(self, unsaved: Records) -> None:
+        """The caller must commit `unsaved` durably and with a new marker."""
+        with self._lock:
+            timeline = self._timeline
+            times_s = timeline.clock.to_real_s(timeline.get_elapsed_s()), timeline.get_campaign_s()
+            self._balances.prepare_leases(unsaved, self._traffic.checkout_count, *times_s, is_closing=self.is_closing)
+
+    def activate_leases(self) -> bool:
+        """Call it after each commit. Return True if the store has not asked for its quotas yet, and now can."""
+        with self._lock:
+            if self._balances.activate_leases(self._traffic.checkout_count) and not self.is_closing:
+                if self._balances.may_unblock_many and self._balances.capped_offers:
+                    # Unblocking many offers in a ranking would take a time that shows how many were used up.
+                    self._learner.set_quotas({})
+                    self._blocked_ids, self._is_learner_outdated = set(), True
+                    self._update_ranking()
+                else:
+                    self._update_limits()
+                self._balances.may_unblock_many = False
+        previous_id, self._claiming_id = self._claiming_id, self._get_holder_id()
+        return self._claiming_id not in (None, previous_id)
+
+    def _get_holder_id(self) -> bytes | None:
+        return self._balances.holder_id if self._has_capped_view else None
+
+    def _update_limits(self) -> None:
+        balances = self._balances
+        balances.update_shared_limits(self._learner.prior_values, self._timeline.get_campaign_s())
+        blocked_ids = {each for each in balances.capped_offers if not balances.has_private_print(each)}
+        for offer_id in sorted(blocked_ids ^ self._blocked_ids):
+            self._learner.set_blocked(offer_id, offer_id in blocked_ids)
+        self._blocked_ids = blocked_ids
+
+
+def _has_caps(catalogue: Catalogue) -> bool:
+    return any(offer.has_cap for offer in catalogue.offers)

@@ -1,0 +1,1 @@
+"""Grants of print and redemption caps to stores, in rounds of tranches."""

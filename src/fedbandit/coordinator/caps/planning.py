@@ -1,0 +1,208 @@
+"""Plans the next round of tranches on the leader. It yields after each step of a few milliseconds.
+
+The state can change between two steps. That only costs accuracy: a round holds every input of its quotas, and is
+checked against the caps when it is applied.
+"""
+
+import functools
+import hashlib
+import math
+from collections import defaultdict
+from collections.abc import Generator, Iterator
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedbandit.coordinator.caps.records import (
+    SETTLED_FLAG,
+    TRANCHE_ROW,
+    WEIGHTS,
+    GrantRound,
+    OfferGrant,
+    ReclaimQuotas,
+    Round,
+    pack_mask,
+    unpack_mask,
+)
+from fedbandit.coordinator.caps.transitions import get_caps, is_granting_suspended
+from fedbandit.coordinator.holdout.assignment import uses_existing_system
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.learning import quotas as schedule
+from fedbandit.learning.arrays import BoolArray
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S
+
+MAX_SILENCE_MS = round(2 * DAY_S * 1000)
+"""A store without a contact for longer gets no quota. Neither does one that could have claimed for so long."""
+BATCH_FACTOR = 1.5
+"""A round includes the tranches that are due at this multiple of their progress, because it wakes every store."""
+MAX_CLASSES_ABOVE_MEDIAN = 10
+"""A store's weight is at most 32 times the median, whatever rate it reports."""
+MAX_ROUND_MASK_BYTES = 500_000
+MAX_ROUND_TRANCHE_COUNT = 2_000
+STORES_PER_STEP = 1_000
+
+
+class _DueTranche(NamedTuple):
+    offer: Offer
+    percent: int
+    counts: tuple[int, int]
+    is_final: bool
+    """Whether half of the offer's life has passed. The stores that have never claimed then lose their part."""
+
+
+def plan_grants(state: CoordinatorState) -> Iterator[GrantRound | ReclaimQuotas | None]:
+    """End after at most one command. An offer's life starts no earlier than the chain's first claim."""
+    quotas, epoch = state.quotas, state.version.epoch
+    if not quotas.reports or is_granting_suspended(state) or state.logged_time.is_provisional:
+        return
+    tranches = _list_tranches(state, 1.0)
+    final_numbers = {each.offer.number for each in tranches if each.is_final}
+    for old in quotas.rounds:
+        rows = old.rows
+        if not final_numbers.isdisjoint(rows["offer_number"][rows["includes_unclaimed"]].tolist()):
+            yield from _plan_reclaim(state, old)
+            return
+    if not any(any(each.counts) for each in tranches):
+        return
+    number, stores = quotas.round_count + 1, _StoreTable(state)
+    yield from stores.read_accounts(state)
+    if not any(stores.select_stores(each).any() for each in tranches if any(each.counts)):
+        return
+    due = [each for each in _list_tranches(state, BATCH_FACTOR) if any(each.counts)]
+    if (new_round := (yield from _build_round(stores, due, epoch, number))).tranches:
+        yield GrantRound(epoch, new_round)
+
+
+def _list_tranches(state: CoordinatorState, time_factor: float) -> list[_DueTranche]:
+    """Return one for each capped offer that can be served now or soon. Its counts are 0 if nothing is due."""
+    catalogue, now_s, tranches = state.catalogue, state.time_ms / 1000, []
+    store_count = max(1, sum(each.store_count - each.revoked_count for each in state.segments.values()))
+    reports = np.frombuffer(bytes(state.quotas.reports), np.uint8)
+    compute_percent = functools.partial(
+        schedule.compute_granted_percent,
+        connected_share=min(1.0, np.count_nonzero(reports) / store_count),
+        settled_share=np.count_nonzero(reports & SETTLED_FLAG) / store_count,
+    )
+    capped = replace(catalogue, offers=tuple(offer for offer in catalogue.offers if offer.has_cap))
+    for offer in capped.limit_to_campaign().offers:
+        if offer.is_paused or (offer.end_s or math.inf) <= now_s:
+            continue
+        start_s, end_s = catalogue.get_cap_period(offer)
+        if offer.start_s - now_s > schedule.LEAD_TIME_S * time_factor:
+            continue
+        grant = state.offer_grants.get(offer.offer_id, OfferGrant(first_ms=state.time_ms))
+        start_s = max(start_s, grant.first_ms / 1000)
+        life_s = schedule.UNDATED_LIFE_S if end_s == math.inf else end_s - start_s
+        progress = (now_s - start_s) / life_s if life_s > 0 else 1.0
+        percent = compute_percent(progress * time_factor, has_end=end_s != math.inf)
+        print_count, redemption_count = (
+            max(0, -(-cap * percent // 100) - count) for cap, count in zip(get_caps(offer), grant[:2], strict=True)
+        )
+        is_final = progress * time_factor >= schedule.STAGE_PROGRESS[-1]
+        tranches.append(_DueTranche(offer, percent, (print_count, redemption_count), is_final))
+    return tranches
+
+
+class _StoreTable:
+    """The facts by which a tranche selects and weighs stores, by store index."""
+
+    def __init__(self, state: CoordinatorState) -> None:
+        self._accounts = state.accounts.settings.copy()
+        self._reports = state.quotas.list_reports(len(self._accounts))
+        self._is_reachable = np.zeros(len(self._accounts), bool)
+        self._indexes: dict[str, int] = {}
+        self._indexes_by_segment: defaultdict[str, list[int]] = defaultdict(list)
+        self._indexes_by_tag: defaultdict[str, list[int]] = defaultdict(list)
+        self._masks: dict[tuple[bool, str], BoolArray] = {}
+
+    def read_accounts(self, state: CoordinatorState) -> Iterator[None]:
+        excludes_holdout, reports = uses_existing_system(state.holdout_design), self._reports.tolist()
+        for index, account in enumerate(self._accounts):
+            if index % STORES_PER_STEP == 0:
+                yield None
+            if account.token_hash is None or (account.is_holdout and excludes_holdout):
+                continue
+            store_id, last_ms = account.store_id, max(account.enrolment_ms, state.quotas.first_claim_ms)
+            if reports[index]:
+                last_ms = state.time_ms if (contact := state.contacts.get(store_id)) is None else contact.time_ms
+            self._is_reachable[index] = state.time_ms - last_ms <= MAX_SILENCE_MS
+            self._indexes[store_id] = index
+            self._indexes_by_segment[account.segment].append(index)
+            for tag in account.profile.tags if account.profile else ():
+                self._indexes_by_tag[tag].append(index)
+
+    def includes_unclaimed(self, is_selected: BoolArray) -> bool:
+        return not self._reports[is_selected].all()
+
+    def select_stores(self, tranche: _DueTranche) -> BoolArray:
+        offer = tranche.offer
+        is_selected = self._is_reachable & (self._reports > 0) if tranche.is_final else self._is_reachable.copy()
+        if offer.segments:
+            is_selected &= np.logical_or.reduce([self._get_mask(name, is_tag=False) for name in offer.segments])
+        if offer.has_store_limit:
+            is_listed = np.zeros(len(is_selected), bool)
+            is_listed[[self._indexes[each] for each in offer.store_ids if each in self._indexes]] = True
+            is_selected &= np.logical_or.reduce([is_listed, *(self._get_mask(tag, is_tag=True) for tag in offer.tags)])
+        return is_selected
+
+    def compute_rate_classes(self) -> NDArray[np.uint8]:
+        """A store that has not reported a rate has had few checkouts, so it gets the lower quartile."""
+        classes = np.maximum(self._reports & ~np.uint8(SETTLED_FLAG), 1) - 1
+        if not len(known := np.sort(classes[classes > 0])):
+            return np.ones(len(classes), np.uint8)
+        max_class = int(known[len(known) // 2]) + MAX_CLASSES_ABOVE_MEDIAN
+        return np.asarray(np.where(classes > 0, np.minimum(classes, max_class), known[len(known) // 4]), np.uint8)
+
+    def _get_mask(self, name: str, *, is_tag: bool) -> BoolArray:
+        if (mask := self._masks.get((is_tag, name))) is None:
+            mask = self._masks[is_tag, name] = np.zeros(len(self._reports), bool)
+            mask[(self._indexes_by_tag if is_tag else self._indexes_by_segment)[name]] = True
+        return mask
+
+
+def _build_round(stores: _StoreTable, due: list[_DueTranche], epoch: int, number: int) -> Generator[None, None, Round]:
+    """The tranches that do not fit stay due."""
+    rate_classes, rows = stores.compute_rate_classes(), []
+    mask_indexes: dict[bytes, int] = {}
+    for tranche in due:
+        yield None
+        if not (is_selected := stores.select_stores(tranche)).any():
+            continue
+        if (mask := pack_mask(is_selected)) not in mask_indexes and len(mask_indexes) * len(
+            mask
+        ) > MAX_ROUND_MASK_BYTES:
+            continue
+        digest = hashlib.blake2b(f"{epoch}/{number}/{tranche.offer.offer_id}".encode(), digest_size=8).digest()
+        seed, indexes = int.from_bytes(digest), np.flatnonzero(is_selected)
+        offsets = schedule.compute_offsets(np.array([seed], np.uint64), indexes.astype(np.uint64))
+        weights = WEIGHTS[rate_classes[indexes]]
+        scales, counts = zip(
+            *(schedule.apportion_tranche(count, weights, offsets) if count else (0.0, 0) for count in tranche.counts),
+            strict=True,
+        )
+        if any(counts):
+            mask_index, is_open = (
+                mask_indexes.setdefault(mask, len(mask_indexes)),
+                stores.includes_unclaimed(is_selected),
+            )
+            rows.append((tranche.offer.number, mask_index, tranche.percent, is_open, seed, scales, counts))
+        if len(rows) == MAX_ROUND_TRANCHE_COUNT:
+            break
+    return Round(number, rate_classes.tobytes(), tuple(mask_indexes), np.array(rows, TRANCHE_ROW).tobytes())
+
+
+def _plan_reclaim(state: CoordinatorState, old: Round) -> Iterator[ReclaimQuotas | None]:
+    """No view has carried the quota of a store without a claim, so taking it back reveals no use."""
+    epoch, store_count, counts = state.version.epoch, len(old.rate_classes), []
+    is_unclaimed = state.quotas.list_reports(store_count) == 0
+    weights = WEIGHTS[np.frombuffer(old.rate_classes, np.uint8)]
+    for row in old.rows:
+        yield None
+        indexes = np.flatnonzero(is_unclaimed & unpack_mask(old.masks[row["mask_index"]], store_count))
+        offsets = schedule.compute_offsets(np.array([row["seed"]]), indexes.astype(np.uint64))
+        prints, redemptions = schedule.compute_quotas(row["scales"][:, None], weights[indexes], offsets).sum(axis=1)
+        counts.append((int(prints), int(redemptions)))
+    yield ReclaimQuotas(epoch, old.number, pack_mask(is_unclaimed), counts)

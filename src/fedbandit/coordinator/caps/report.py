@@ -1,0 +1,54 @@
+"""What the operator sees of the caps. The coordinator knows what it has granted, and never what stores have used."""
+
+import msgspec
+import numpy as np
+
+from fedbandit.coordinator.caps.records import OfferGrant
+from fedbandit.coordinator.caps.transitions import is_granting_suspended
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+
+CAPS_PATH = "/admin/v2/caps"
+
+
+class OfferCaps(msgspec.Struct, frozen=True):
+    """A granted count is null without that cap."""
+
+    offer_id: str
+    print_cap: int | None
+    granted_print_count: int | None
+    redemption_cap: int | None
+    granted_redemption_count: int | None
+
+
+class CapsReport(msgspec.Struct, frozen=True):
+    epoch: int
+    offers: list[OfferCaps]
+    claimed_store_count: int
+    """The stores that have asked for quotas in this epoch."""
+    is_suspended: bool
+    """From a restore until the change `resume_grants`."""
+    has_lost_grants: bool
+    """Whether a store has received quotas that no surviving copy of the settings records."""
+    unreleased_round_count: int
+    """Stores receive a round of quotas only once it is in the settings.backup of a majority."""
+
+
+def build_caps_report(state: CoordinatorState) -> CapsReport:
+    offers, quotas = [], state.quotas
+    for offer in state.catalogue.offers:
+        if offer.has_cap:
+            prints, redemptions, _ = state.offer_grants.get(offer.offer_id, OfferGrant())
+            print_cap, redemption_cap = offer.print_cap, offer.redemption_cap
+            offers.append(
+                OfferCaps(
+                    offer.offer_id, print_cap, print_cap and prints, redemption_cap, redemption_cap and redemptions
+                )
+            )
+    return CapsReport(
+        state.version.epoch,
+        offers,
+        int(np.count_nonzero(quotas.list_reports(len(quotas.reports)))),
+        is_granting_suspended(state),
+        quotas.has_lost_rounds,
+        quotas.round_count - quotas.released_count,
+    )

@@ -1,0 +1,179 @@
+"""Applies the commands and the operator's changes that concern grants. `records` states the invariants."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedbandit.coordinator.caps.records import (
+    ClaimQuotas,
+    GrantRound,
+    OfferGrant,
+    QuotaState,
+    ReclaimQuotas,
+    Round,
+    encode_report,
+    unpack_mask,
+)
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.uploads import UNAUTHENTICATED, authenticate_store
+from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.quotas import HOLDER_ID_BYTES
+from fedbandit.protocol.refusals import Refusal
+
+MAX_RETAINED_ROUND_COUNT = 256
+MAX_RETAINED_BYTES = 32 * 1024 * 1024
+"""Beyond either, the oldest rounds are dropped. A store that has not received them loses their quotas."""
+
+
+def check_claim(state: CoordinatorState, claim: ClaimQuotas) -> Account | Refusal | None:
+    """Return the account if `claim` would change the state."""
+    if (account := authenticate_store(state, claim.store_id, claim.token_hash)) is None:
+        return UNAUTHENTICATED
+    quotas, index = state.quotas, account.index
+    is_known = quotas.is_holder(index, claim.holder.holder_id) and quotas.reports[index] == encode_report(claim.holder)
+    return None if is_known else account
+
+
+def apply_quota_command(state: CoordinatorState, command: ClaimQuotas | GrantRound | ReclaimQuotas) -> None:
+    if isinstance(command, ClaimQuotas):
+        _apply_claim(state, command)
+    elif command.epoch != state.version.epoch:
+        return
+    elif isinstance(command, GrantRound):
+        _apply_round(state, command.round)
+    else:
+        _apply_reclaim(state, command)
+
+
+def record_mirrored_rounds(state: CoordinatorState, replica_name: str, round_count: int, replica_count: int) -> None:
+    quotas = state.quotas
+    if round_count <= quotas.mirrored_counts.get(replica_name, 0):
+        return
+    quotas.mirrored_counts[replica_name] = round_count
+    counts = sorted(quotas.mirrored_counts.values(), reverse=True)
+    if len(counts) > replica_count // 2 and counts[replica_count // 2] > quotas.released_count:
+        quotas.released_count = counts[replica_count // 2]
+        state.record_settings_change(())  # It ends the holds.
+
+
+def is_granting_suspended(state: CoordinatorState) -> bool:
+    """A store that has seen a lost round refutes the operator's statement that none is lost."""
+    return state.grant_status == "suspended" or (state.grant_status == "active" and state.quotas.has_lost_rounds)
+
+
+def list_round_counts(state: CoordinatorState) -> dict[int, int]:
+    quotas = state.quotas
+    return quotas.earlier_round_counts | ({state.version.epoch: quotas.round_count} if quotas.round_count else {})
+
+
+def suspend_grants(state: CoordinatorState) -> None:
+    """Call it before the epoch changes. The lost history can have other rounds and other holders."""
+    state.quotas, state.grant_status = QuotaState(earlier_round_counts=list_round_counts(state)), "suspended"
+
+
+def merge_grants(state: CoordinatorState, grants: Mapping[str, OfferGrant], round_counts: Mapping[int, int]) -> None:
+    """Include what a copy of the settings has recorded."""
+    merged, counts = state.offer_grants.copy(), state.quotas.earlier_round_counts
+    for offer_id, grant in grants.items():
+        if offer_id in state.offer_numbers:
+            own = merged.get(offer_id, grant)
+            merged[offer_id] = own.raise_counts(*grant[:2])._replace(first_ms=min(own.first_ms, grant.first_ms))
+    state.offer_grants = merged
+    for epoch, count in round_counts.items():
+        if epoch != state.version.epoch:
+            counts[epoch] = max(count, counts.get(epoch, 0))
+
+
+def forfeit_caps(state: CoordinatorState) -> dict[str, OfferGrant]:
+    """Return the grants with every listed cap counted as wholly granted."""
+    grants = state.offer_grants.copy()
+    for offer in state.catalogue.offers:
+        if offer.has_cap:
+            old = grants.get(offer.offer_id, OfferGrant(first_ms=state.time_ms))
+            grants[offer.offer_id] = old.raise_counts(*get_caps(offer))
+    return grants
+
+
+def check_lowered_caps(state: CoordinatorState, offers: Iterable[Offer], listed: Mapping[str, Offer]) -> None:
+    """An offline store keeps its quota, so a cap below the grants could be exceeded."""
+    for offer in offers:
+        if (grant := state.offer_grants.get(offer.offer_id)) is None:
+            continue
+        old_caps = get_caps(listed.get(offer.offer_id, Offer("")))
+        names = ("print_cap", "redemption_cap")
+        for name, cap, old_cap, count in zip(names, get_caps(offer), old_caps, grant[:2], strict=True):
+            if 0 < cap < count and cap != old_cap:
+                raise InputError(
+                    f"offer_id {offer.offer_id!r}: {name} {cap:,} is below the {count:,} that stores have been granted "
+                    "under this ID; set at least that, pause the offer, or use a new offer_id"
+                )
+
+
+def get_caps(offer: Offer) -> tuple[int, int]:
+    """Return the print cap and the redemption cap, each 0 if there is none."""
+    return offer.print_cap or 0, offer.redemption_cap or 0
+
+
+def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
+    if not isinstance(account := check_claim(state, claim), Account):
+        return
+    quotas, index = state.quotas, account.index
+    if not quotas.reports:
+        quotas.first_claim_ms = state.time_ms
+    if (added_count := index + 1 - len(quotas.reports)) > 0:
+        quotas.reports += bytes(added_count)
+        quotas.holder_ids += bytes(added_count * HOLDER_ID_BYTES)
+    if quotas.reports[index] and not quotas.is_holder(index, claim.holder.holder_id):
+        quotas.forfeited_counts[index] = quotas.released_count
+    quotas.holder_ids[index * HOLDER_ID_BYTES : (index + 1) * HOLDER_ID_BYTES] = claim.holder.holder_id
+    quotas.reports[index] = encode_report(claim.holder)
+    epoch, round_count = claim.cursor
+    # Only the last such epoch is kept, so that a faulty store cannot make the state grow.
+    if state.recovery is not None and quotas.earlier_round_counts.get(epoch, 0) < round_count:
+        seen = quotas.seen_round_counts
+        if epoch < state.version.epoch:
+            quotas.seen_round_counts = {epoch: max(round_count, seen.get(epoch, 0))}
+
+
+def _apply_round(state: CoordinatorState, new_round: Round) -> None:
+    quotas = state.quotas
+    if new_round.number != quotas.round_count + 1 or is_granting_suspended(state):
+        return
+    offers = {offer.number: offer for offer in state.catalogue.offers if offer.has_cap}
+    grants, rows = state.offer_grants.copy(), new_round.rows
+    for number, counts in zip(rows["offer_number"].tolist(), rows["counts"].tolist(), strict=True):
+        if (offer := offers.get(number)) is None:
+            return
+        old = grants.get(offer.offer_id, OfferGrant(first_ms=state.time_ms))
+        grant = grants[offer.offer_id] = OfferGrant(old[0] + counts[0], old[1] + counts[1], old.first_ms)
+        if any(count and total > cap for count, total, cap in zip(counts, grant[:2], get_caps(offer), strict=True)):
+            return
+    live_numbers = {number for number, offer in offers.items() if 1000 * (offer.end_s or np.inf) > state.time_ms}
+    rounds = [each for each in quotas.rounds if not live_numbers.isdisjoint(each.rows["offer_number"].tolist())]
+    rounds.append(new_round)
+    while len(rounds) > MAX_RETAINED_ROUND_COUNT or sum(each.byte_count for each in rounds) > MAX_RETAINED_BYTES:
+        del rounds[0]
+    state.offer_grants, quotas.rounds, quotas.round_count = grants, tuple(rounds), new_round.number
+    state.record_settings_change(())
+
+
+def _apply_reclaim(state: CoordinatorState, command: ReclaimQuotas) -> None:
+    quotas = state.quotas
+    old = next((each for each in quotas.rounds if each.number == command.round_number), None)
+    if old is None or not old.rows["includes_unclaimed"].any():
+        return
+    is_reclaimed = unpack_mask(command.mask, len(old.rate_classes))
+    if quotas.list_reports(len(old.rate_classes))[is_reclaimed].any():
+        return
+    offer_ids = {offer.number: offer.offer_id for offer in state.catalogue.offers}
+    grants, rows = state.offer_grants.copy(), old.rows.copy()
+    for number, counts in zip(rows["offer_number"].tolist(), command.counts, strict=True):
+        if (offer_id := offer_ids.get(number)) is not None and (grant := grants.get(offer_id)) is not None:
+            grants[offer_id] = OfferGrant(grant[0] - counts[0], grant[1] - counts[1], grant.first_ms)
+    rows["includes_unclaimed"] = False
+    rate_classes = np.frombuffer(old.rate_classes, np.uint8) * ~is_reclaimed
+    new = replace(old, rate_classes=rate_classes.tobytes(), tranches=rows.tobytes())
+    state.offer_grants, quotas.rounds = grants, tuple(new if each is old else each for each in quotas.rounds)

@@ -1,0 +1,51 @@
+"""The messages by which a store receives its quotas of capped offers. None of them depends on a quota's use."""
+
+import math
+from typing import Annotated, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from fedbandit.protocol.limits import Count
+
+HOLDER_ID_BYTES = 8
+RATE_CLASSES_PER_DOUBLING = 2
+MAX_RATE_CLASS = 63
+
+
+class QuotaCursor(NamedTuple):
+    """The rounds of grants that a store has received. Each epoch numbers its rounds from 1."""
+
+    epoch: Count = 0
+    round_count: Count = 0
+
+
+class QuotaHolder(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One state of a store. A wiped or restored state directory draws another `holder_id`."""
+
+    holder_id: Annotated[bytes, Meta(min_length=HOLDER_ID_BYTES, max_length=HOLDER_ID_BYTES)]
+    rate_class: Annotated[int, Meta(ge=0, le=MAX_RATE_CLASS)] = 0
+    """See `classify_rate`. It is 0 until the store has had enough checkouts."""
+    is_settled: bool = False
+    """Whether the rate covers a whole day."""
+
+
+class QuotaGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the rounds after the request's cursor add to the holder's quotas. The lists have one item per tranche."""
+
+    cursor: QuotaCursor
+    offer_numbers: list[Count] = []
+    print_counts: list[Count] = []
+    redemption_counts: list[Count] = []
+    granted_percents: list[Annotated[int, Meta(ge=1, le=100)]] = []
+    """The part of the caps that the chain has granted with that tranche."""
+
+    def __post_init__(self) -> None:
+        columns = self.offer_numbers, self.print_counts, self.redemption_counts, self.granted_percents
+        if len(lengths := set(map(len, columns))) > 1:
+            raise ValueError(f"the lists of a quota grant have different lengths: {sorted(lengths)}")
+
+
+def classify_rate(checkouts_per_day: float) -> int:
+    """Class n stands for the square root of 2 to the power of n - 1."""
+    return min(MAX_RATE_CLASS, 1 + round(RATE_CLASSES_PER_DOUBLING * math.log2(max(checkouts_per_day, 1.0))))

@@ -1,0 +1,64 @@
+"""Deliberate bugs that exceed a print cap, or leak the use of a quota."""
+
+from fedbandit.client.decisions.decider import Decider
+from fedbandit.client.decisions.shared_decisions import SharedDecisions
+from fedbandit.client.quotas.balances import QuotaBalances
+from fedbandit.client.results import RankedOffer
+
+
+def repeat_lease_after_crash() -> None:
+    """A start takes the last lease as unused."""
+    initialize = QuotaBalances.__init__
+
+    def initialize_with_lease(self, *arguments, **options):
+        initialize(self, *arguments, **options)
+        self._private_left = dict(zip(self._offer_ids, (self._rows["prints"] // 8).tolist(), strict=True))
+
+    QuotaBalances.__init__ = initialize_with_lease
+
+
+def serve_rounds_to_every_holder() -> None:
+    """A wiped store receives its earlier quotas again."""
+    from fedbandit.coordinator.caps import transitions
+
+    apply_claim = transitions._apply_claim
+
+    def apply_and_forget(state, claim):
+        apply_claim(state, claim)
+        state.quotas.forfeited_counts.clear()
+
+    transitions._apply_claim = apply_and_forget
+
+
+def rank_capped_offers() -> None:
+    """Terminals get the capped offer in their ranking."""
+    rank_offers = Decider._rank_offers
+    Decider._rank_offers = lambda self: [*(RankedOffer(each, None) for each in self._capped_offers), *rank_offers(self)]
+
+
+def read_private_counter_for_shared_decisions(monkeypatch) -> None:
+    """A leak: an offer whose private quota is used up gets no shared decision either."""
+    use_print = QuotaBalances.use_shared_print
+    monkeypatch.setattr(
+        QuotaBalances, "use_shared_print", lambda self, each: self.has_private_print(each) and use_print(self, each)
+    )
+
+
+def refund_reserve_for_ineligible_customers(monkeypatch) -> None:
+    """A leak: the reserve counts prints, not planned decisions."""
+    add_decision = SharedDecisions.add_decision
+    use_print, last_balances = QuotaBalances.use_shared_print, []
+
+    def use_and_remember(self, offer_id):
+        last_balances[:] = [self]
+        return use_print(self, offer_id)
+
+    def add_and_refund(self, decision, now_s):
+        for balances in last_balances:
+            if decision.decision_id is None and decision.offer_id in balances.capped_offers:
+                balances.shared_limits[decision.offer_id] += 1
+                balances._shared_left[decision.offer_id] += 1
+        add_decision(self, decision, now_s)
+
+    monkeypatch.setattr(QuotaBalances, "use_shared_print", use_and_remember)
+    monkeypatch.setattr(SharedDecisions, "add_decision", add_and_refund)

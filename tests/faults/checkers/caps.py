@@ -1,0 +1,72 @@
+"""A print cap is never exceeded. The stores whose requests are recorded serve one capped offer.
+
+Crashes waste quota, which could hide an excess in the chain's total. So grants and each store's use are checked too.
+"""
+
+import bisect
+from collections import Counter
+from collections.abc import Iterator
+
+from fedbandit.protocol.messages import UploadReply, ViewReply
+from tests.faults import events
+from tests.faults.chain import CAPPED_OFFER_ID, CAPPED_TERMINAL_OFFER_ID
+from tests.faults.history import History, group_by
+
+_CAPPED_IDS = (CAPPED_OFFER_ID, CAPPED_TERMINAL_OFFER_ID)
+
+
+def count_prints(history: History) -> int:
+    return sum(count for _, _, count in _list_prints(history))
+
+
+def sum_quotas(history: History) -> Counter[str]:
+    """Return by store what its holders can have received. Replies overlap after a lost one or a crash."""
+    totals: dict[tuple[str, bytes, int], dict[int, int]] = {}
+    for exchange in history.get_exchanges(ViewReply | UploadReply):
+        known, grant = getattr(exchange.request, "known", None), exchange.reply.view.quota_grant
+        if grant is not None:
+            by_round = totals.setdefault((exchange.store_id, known.quota_holder.holder_id, grant.cursor.epoch), {0: 0})
+            first_round = known.quota_cursor.round_count * (known.quota_cursor.epoch == grant.cursor.epoch)
+            total = by_round[first_round] + sum(grant.print_counts)
+            by_round[grant.cursor.round_count] = max(total, by_round.get(grant.cursor.round_count, 0))
+    quotas: Counter[str] = Counter()
+    for (store_id, _, _), by_round in totals.items():
+        quotas[store_id] += max(by_round.values())
+    return quotas
+
+
+def check_print_cap(history: History) -> Iterator[str]:
+    """The prints of all stores and terminals never exceed the cap, and neither do the quotas that they received."""
+    for offer_id, raises in group_by(history.get_events(events.CapRaised), lambda each: each.offer_id).items():
+        times_s, total, last_cap = [each.time_s for each in raises], 0, raises[-1].print_cap
+        for time_s, _, count in sorted(each for each in _list_prints(history) if each[1] == offer_id):
+            if (total := total + count) > (cap := raises[bisect.bisect(times_s, time_s) - 1].print_cap):
+                yield f"{total} prints of {offer_id} by {time_s:.3f}; expected at most the cap of {cap}"
+                break
+        if offer_id == CAPPED_OFFER_ID and (quota_sum := sum_quotas(history).total()) > last_cap:
+            yield f"the stores received quotas of {quota_sum} prints; expected at most the cap of {last_cap}"
+
+
+def check_store_quotas(history: History) -> Iterator[str]:
+    """All state directories of a store together print at most the quotas that they received."""
+    print_counts: Counter[str] = Counter()
+    for event in history.get_events(events.CappedOfferPrinted):
+        print_counts[event.store_id] += event.count
+    quotas = sum_quotas(history) if print_counts else Counter()
+    for store_id, count in print_counts.items():
+        if count > quotas[store_id]:
+            yield f"{store_id} printed {count}; expected at most its quotas of {quotas[store_id]}"
+
+
+def check_offline_terminals_print_no_capped_offer(history: History) -> Iterator[str]:
+    """A terminal prints a capped offer only if its agent has decided."""
+    for event in history.get_events(events.TerminalDecided):
+        if event.decision.offer_id in _CAPPED_IDS and event.decision.decision_id.startswith("t"):
+            yield f"a terminal made the decision {event.decision.decision_id} by itself at {event.time_s:.3f}"
+
+
+def _list_prints(history: History) -> list[tuple[float, str, int]]:
+    decisions = history.get_events(events.TerminalDecided)
+    return [(each.time_s, CAPPED_OFFER_ID, each.count) for each in history.get_events(events.CappedOfferPrinted)] + [
+        (each.time_s, each.decision.offer_id, 1) for each in decisions if each.decision.offer_id in _CAPPED_IDS
+    ]
