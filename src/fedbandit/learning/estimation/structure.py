@@ -102,7 +102,9 @@ def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Str
     columns = np.array([score, precision * retention**0.5, diagonal])
     loadings = _fit_factors(cells, precision, columns, information)
 
-    level_variance = _fit_level_variance(cells.stores, precision, residual, previous.level_variance)
+    total_variance = previous.level_variance + np.average(own_variance + excess, weights=information + 1e-9)
+    prior_variance = _split_total_variance(float(total_variance), float(information.sum()))
+    level_variance = _fit_level_variance(cells.stores, precision, residual, previous.level_variance, prior_variance)
     loadings /= np.sqrt(1 + level_variance)
     spread = (own_variance + excess - (level_variance - previous.level_variance)) / (1 + level_variance)
     others = (store_precision[cells.stores] - precision) * previous.spread.mean() / constants.FACTOR_COUNT**1.5
@@ -183,8 +185,11 @@ def _fit_tails(
     # A faulty store can report an outlier before its misfit shows, so only outliers beyond that rate are evidence.
     cell_counts = np.bincount(cells.stores)
     faulty_probability = 2 * constants.FAULTY_SHARE / (cell_counts.mean() * cell_counts[cells.stores])
-    honest_core, core = core, core + faulty_probability * outlier
-    honest_share = honest_core / (honest_core + faulty_probability * outlier)
+    # Where noise alone gives such outliers, discounting them would cut its upper tail, and so lower the variances.
+    signal_variance = (sd * expected) ** 2
+    signal_share = signal_variance / (signal_variance + cells.dispersion * expected + cells.noise_variance)
+    honest_share = core / (core + signal_share**2 * faulty_probability * outlier)
+    core = core + faulty_probability * outlier
     zero_part, outlier_part = previous.zero_probability[offers], previous.outlier_probability[offers]
     zero_probability, _ = _fit_tail_probability(
         cells, zero / ((1 - outlier_part) * core + outlier_part * outlier), len(previous.spread)
@@ -289,15 +294,31 @@ def _fit_loadings(
     return np.asarray(np.clip(loadings / scale * retention, -1.0, 1.0)[is_confirmed][::-1])
 
 
-def _fit_level_variance(stores: IndexArray, precision: FloatArray, residual: FloatArray, variance: float) -> float:
-    """Return the weighted mean product of two residuals of one store."""
+def _split_total_variance(total_variance: float, information: float) -> float:
+    """Return the level's expected part of the variance between stores, whose estimate has the precision `information`.
+
+    While each store has measured one offer, only the total is known. If the level kept its prior variance, a lower
+    total would leave nothing for the spread, and stores would not look for their own best offer.
+    """
+    grid = np.geomspace(1e-3, 1.0, 60)
+    levels, error_variance = grid[:, None], 1 / (information + 1e-9) + (0.1 * total_variance) ** 2 + grid[0] ** 2
+    squares = np.log(levels / constants.STORE_LEVEL_VARIANCE) ** 2 + np.log(grid / constants.STORE_VARIANCE) ** 2
+    log_weights = -0.5 * squares / constants.VARIANCE_PRIOR_SD**2
+    log_weights -= 0.5 * (levels + grid * (1 + levels) - total_variance) ** 2 / error_variance
+    return float(normalize_log_weights(log_weights.ravel()) @ grid.repeat(len(grid)))
+
+
+def _fit_level_variance(
+    stores: IndexArray, precision: FloatArray, residual: FloatArray, variance: float, prior_variance: float
+) -> float:
+    """Return the weighted mean product of two residuals of one store, shrunk toward `prior_variance`."""
     total = np.bincount(stores, precision)
     weight = 1 / (1 + variance * total) ** 2
     products, pairs = (
         np.bincount(stores, each) ** 2 - np.bincount(stores, each**2) for each in (precision * residual, precision)
     )
-    prior_weight = 2 / constants.STORE_LEVEL_VARIANCE**2
-    estimate = (weight @ products + prior_weight * constants.STORE_LEVEL_VARIANCE) / (weight @ pairs + prior_weight)
+    prior_weight = 2 / prior_variance**2
+    estimate = (weight @ products + prior_weight * prior_variance) / (weight @ pairs + prior_weight)
     return float(np.clip(estimate, 1 / np.sqrt(weight @ pairs + prior_weight), 1.0))
 
 
