@@ -157,6 +157,18 @@ def test_min_download_interval_bounds_the_rate_of_views(tmp_path):
     assert min(later - earlier for earlier, later in itertools.pairwise(times_s)) >= 50
 
 
+def test_acknowledgement_without_a_new_section_does_not_restart_the_min_download_interval(tmp_path):
+    store = create_store(tmp_path, min_download_interval_s=50)
+    store.serve_customers(4)
+    store.run_for(35)
+    assert store.status.acknowledged_sequence == 1
+    pause_bread(store)
+    store.run_for(5)
+    assert is_bread_active(store)
+    store.run_for(10)
+    assert not is_bread_active(store)
+
+
 def test_full_replica_is_polled(store):
     store.link.is_full = True
     store.run_for(HOUR_S)

@@ -1,7 +1,7 @@
 """When a store downloads a view, and for how long a replica may hold that request. Times are elapsed times.
 
 Invariant: a store that holds gets a view when its download is due at the latest, and never within `min_interval_s`
-of the last.
+of the last. An acknowledgement without a new section is no download, so it does not restart that interval.
 
 Only a heartbeat shows that a replica and the link work. Normally it is one byte within a long hold. Behind a proxy that
 buffers those, a long wait consists of several short holds. A reply that ends one of those without a new section is a
@@ -42,11 +42,11 @@ class DownloadSchedule:
         self._min_interval_s = min_interval_s
         self._can_hold = can_hold
         self._due_s = self._estimates_due_s = self._bucket_full_s = self._pause_end_s = -math.inf
-        self._hold_start_s = math.inf
+        self._hold_start_s, self._min_interval_end_s = math.inf, -math.inf
         self._hold_limit_real_s = MAX_HOLD_LIMIT_REAL_S
         """Follows the idle timeout of a proxy or a NAT gateway."""
         self._remaining_short_count = 0
-        self._was_hold_lost = self._is_download_requested = self._is_continuing = False
+        self._was_hold_lost = self._is_download_requested = self._is_continuing = self._is_bare_acknowledgement = False
 
     @property
     def next_request_s(self) -> float:
@@ -57,7 +57,9 @@ class DownloadSchedule:
     def schedule_download(self, since_s: float, interval_s: float, *, is_model_early: bool) -> None:
         """The view of `since_s` must be replaced within `interval_s`. With `is_model_early`, a new model can do so."""
         self._due_s = since_s + max(interval_s, self._min_interval_s)
-        self._hold_start_s = since_s + self._min_interval_s
+        if not self._is_bare_acknowledgement:
+            self._min_interval_end_s = since_s + self._min_interval_s
+        self._hold_start_s, self._is_bare_acknowledgement = max(since_s, self._min_interval_end_s), False
         if not self._can_hold or self._clock.to_real_s(self._due_s - self._hold_start_s) < MIN_HOLD_REAL_S:
             self._hold_start_s = math.inf
         self._estimates_due_s = self._bucket_full_s - DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
@@ -97,7 +99,9 @@ class DownloadSchedule:
         """Return whether a hold that starts at `now_s` ends before the download is due."""
         return 0 < hold_real_s <= self._clock.to_real_s(self._due_s - now_s) - 1
 
-    def record_view(self, byte_count: int, now_s: float) -> None:
+    def record_view(self, byte_count: int, now_s: float, *, is_unchanged: bool = False) -> None:
+        """`byte_count` is 0 for the view of an acknowledgement."""
+        self._is_bare_acknowledgement = is_unchanged and not byte_count
         cost_s = (byte_count + EXCHANGE_OVERHEAD_BYTES) / DOWNLOAD_BYTES_PER_S
         empty_s = now_s + DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
         self._bucket_full_s = min(max(self._bucket_full_s, now_s), empty_s) + cost_s

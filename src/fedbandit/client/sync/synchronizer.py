@@ -377,7 +377,8 @@ class Synchronizer:
         store_urls, source_url = decoded_view.store_urls, decoded_view.source_url
         if self.view is None or (store_urls, source_url) != (self.view.store_urls, self.view.source_url):
             self._failover.set_learned_urls(select_learned_urls(store_urls, self._store_id), source_url)
-        self.schedule.record_view(byte_count, now_s)
+        is_unchanged = self.view is not None and decoded_view.tags == self.view.tags
+        self.schedule.record_view(byte_count, now_s, is_unchanged=is_unchanged)
         self._timeline.set_coordinator_time(
             view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number
         )
