@@ -32,10 +32,8 @@ class Chain:
     tokens: dict[str, str]
     exchanges: list[Exchange]
     first_store_config: StoreConfig
-
-    @functools.cached_property
-    def catalogue_tag(self) -> bytes:
-        return compute_tag(encode_catalogue(self.catalogue))
+    catalogue_tag: bytes
+    """An unpickled catalogue encodes some defaults, and so has another tag."""
 
 
 def create_chain(
@@ -47,9 +45,9 @@ def create_chain(
     deployment = create_deployment(directory, options, stores, write_store_files=False)
     configs = list(deployment.store_configs.values())
     tokens = {config.store_id: config.token for config in configs}
-    chain = Chain(
-        deployment.replica_config_paths, deployment.admin_config, configs[0].catalogue, tokens, [], configs[0]
-    )
+    catalogue = configs[0].catalogue
+    paths, tag = deployment.replica_config_paths, compute_tag(encode_catalogue(catalogue))
+    chain = Chain(paths, deployment.admin_config, catalogue, tokens, [], configs[0], tag)
     chain.exchanges.extend(build_exchanges(chain, range(store_count)[:exchange_count]))
     return chain
 

@@ -15,6 +15,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import click
+import msgspec
 from msgspec.structs import replace
 
 from benchmarks.storm.chain import Chain, build_exchanges, create_chain
@@ -27,7 +28,6 @@ from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.enrolment import ADMIN_FILE_NAME
 from fedbandit.admin.gateways import read_gateway, write_gateway
-from fedbandit.cli.output import write_json
 from fedbandit.coordinator.operator_changes.changes import SetGateway
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.gateway.config import find_gateway_configs
@@ -180,7 +180,7 @@ def report_storm(
         "periods": [summarize_period(result, first_s + start_s, first_s + stop_s) for start_s, stop_s in periods_s],
         "machines": summarize_machines(machine_paths, first_s, end_s),
     }
-    write_json(Path("-"), figures)
+    click.echo(msgspec.json.encode(figures))
 
 
 if __name__ == "__main__":
