@@ -92,7 +92,7 @@ class WatchLoad:
             timeout_s = failover.timeout_s + (hold.timeout_s + HOLD_GRACE_REAL_S if hold else 0)
             has_heartbeats = hold is not None and hold.heartbeat_s > 0
             silence_s = hold.heartbeat_s + HEARTBEAT_GRACE_REAL_S + failover.timeout_s if has_heartbeats else None
-            request = encode_request(VIEW_PATH, token, body)
+            request = encode_request(VIEW_PATH, token, body, takes_heartbeats=hold is None)
             try:
                 status, reply_body = await link.post(failover.replica_url, request, timeout_s, bool(hold), silence_s)
             except OSError as error:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from benchmarks.storm.tls import ClientHello, TlsSession
 from fedbandit.client.http.transport import create_tls_context
-from fedbandit.protocol.messages import HEARTBEAT, STREAMED_STATUS_BYTES
+from fedbandit.protocol.messages import HEARTBEAT, HEARTBEAT_PREFERENCE, STREAMED_STATUS_BYTES
 
 _IP_BIND_ADDRESS_NO_PORT = 24
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
@@ -17,10 +17,9 @@ _HEARTBEAT_CHUNKS = re.compile(rb"(?:1\r\n%s\r\n)*" % HEARTBEAT)
 _LAST_CHUNK = b"\r\n0\r\n\r\n"
 
 
-def encode_request(path: str, token: str, body: bytes) -> bytes:
-    head = (
-        f"POST {path} HTTP/1.1\r\nHost: replica\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
-    )
+def encode_request(path: str, token: str, body: bytes, *, takes_heartbeats: bool = False) -> bytes:
+    headers = f"Authorization: Bearer {token}\r\n" + (f"Prefer: {HEARTBEAT_PREFERENCE}\r\n" if takes_heartbeats else "")
+    head = f"POST {path} HTTP/1.1\r\nHost: replica\r\n{headers}Content-Length: {len(body)}\r\n\r\n"
     return head.encode() + body
 
 
@@ -72,7 +71,7 @@ class Connection:
         """`data` must fit in the socket's send buffer."""
         self._socket.sendall(self._session.encrypt_data(data))
 
-    async def post(self, request: bytes) -> tuple[int, bytes]:
+    async def post(self, request: bytes, on_heartbeat: Callable[[], None] = lambda: None) -> tuple[int, bytes]:
         """Return the reply's status and body."""
         self.send(request)
         received = b""
@@ -80,14 +79,15 @@ class Connection:
             received += await self._receive()
         head, _, body = received.partition(b"\r\n\r\n")
         if (length := _CONTENT_LENGTH.search(head)) is None:
-            return await self._read_stream(body)
+            return await self._read_stream(body, on_heartbeat)
         while len(body) < int(length[1]):
             body += await self._receive()
         return int(head[9:12]), body
 
-    async def _read_stream(self, chunks: bytes) -> tuple[int, bytes]:
+    async def _read_stream(self, chunks: bytes, on_heartbeat: Callable[[], None]) -> tuple[int, bytes]:
         """Heartbeats, and then one chunk with the status and the body."""
         while not chunks.endswith(_LAST_CHUNK):
+            on_heartbeat()
             chunks += await self._receive()
         content = chunks[_HEARTBEAT_CHUNKS.match(chunks).end() :].partition(b"\r\n")[2].removesuffix(_LAST_CHUNK)
         return int.from_bytes(content[:STREAMED_STATUS_BYTES]), content[STREAMED_STATUS_BYTES:]

@@ -93,8 +93,8 @@ def build_exchange(
     return Exchange(
         increment,
         digest,
-        encode_request(messages.RESERVE_PATH, config.token, encode_message(reserve)),
-        encode_request(messages.UPLOAD_PATH, config.token, encode_message(upload)),
+        encode_request(messages.RESERVE_PATH, config.token, encode_message(reserve), takes_heartbeats=True),
+        encode_request(messages.UPLOAD_PATH, config.token, encode_message(upload), takes_heartbeats=not mask),
     )
 
 

@@ -133,7 +133,7 @@ class Link:
             self.secured_s = self.secured_s or time.time()
         hedged.record_progress(attempt, Stage.WAITING, time.monotonic())
         attempt.connection.timeout_s = silence_timeout_s
-        reply = await attempt.connection.post(request)
+        reply = await attempt.connection.post(request, lambda: hedged.record_heartbeat(attempt, time.monotonic()))
         if self._random_source.random() < self._lost_reply_probability:
             await asyncio.Future()
         return reply

@@ -64,6 +64,9 @@ class NoCore:
     def get_queue_share(self) -> float:
         return 0.0
 
+    def get_queued_count(self) -> int:
+        return 0
+
     def read_core_cpu_s(self) -> float:
         return 0.0
 

@@ -2,7 +2,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage
+from fedbandit.client.http.hedging import MAX_HEARTBEAT_COUNT, HedgedRequest, LinkTimes, Stage
 
 
 @dataclass(eq=False)
@@ -63,7 +63,38 @@ def test_slow_handshake_delays_the_hedge_of_a_reply():
     first, request = start_request()
     request.record_progress(first, Stage.SENDING, 0.0, is_measurement=True)
     request.record_progress(first, Stage.WAITING, 0.4)
-    assert request.check_timers(0.4) == pytest.approx(0.9)
+    assert request.check_timers(0.4) == pytest.approx(1.4)
+
+
+def test_handshake_is_hedged_later_than_a_connection_attempt():
+    first, request = start_request()
+    request.record_progress(first, Stage.SENDING, 0.0, is_measurement=True)
+    assert request.check_timers(0.0) == pytest.approx(0.5)
+
+
+def test_first_heartbeat_has_time_to_cross_the_link():
+    first, request = start_request(LinkTimes(round_trip_s=0.08))
+    request.record_progress(first, Stage.WAITING, 0.0)
+    assert request.check_timers(0.0) == pytest.approx(0.25)
+
+
+def test_heartbeat_closes_a_hedge_and_delays_the_next_until_one_is_missing():
+    first, request = start_request()
+    request.record_progress(first, Stage.WAITING, 0.0)
+    request.check_timers(0.2)
+    for now_s in (0.3, 0.8, 1.3):
+        request.record_heartbeat(first, now_s)
+        assert request.check_timers(now_s + 0.5) == pytest.approx(now_s + 0.7) and list_urls(request) == ["a"]
+    request.check_timers(2.01)
+    assert list_urls(request) == ["a", "c"]
+
+
+def test_endless_heartbeats_do_not_prevent_the_timeout():
+    first, request = start_request()
+    with pytest.raises(TimeoutError):
+        for index in range(2 * MAX_HEARTBEAT_COUNT):
+            request.record_heartbeat(first, 0.5 * index)
+            request.check_timers(0.5 * index)
 
 
 def test_lost_reply_is_hedged_past_a_dead_replica():

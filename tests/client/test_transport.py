@@ -23,7 +23,7 @@ from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
-from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
+from fedbandit.protocol.messages import HEARTBEAT, RESERVE_PATH, UPLOAD_PATH
 from fedbandit.replication.certificates import create_authority
 from tests.client.harness import TOKEN, Coordinator, FakeLink, FixedPlanner, ManualClock, create_config
 from tests.waiting import wait_until
@@ -224,10 +224,34 @@ def test_requests_return_to_a_replica_that_answers_again(start_server, tls_files
     assert bodies == [b"substitute"] * (MAX_SUBSTITUTE_REQUEST_COUNT - 1) + [b"preferred"]
 
 
-def test_refusal_of_a_hedge_does_not_replace_a_slow_reply(start_server, tls_files):
+def send_heartbeats_and_reply(handler, heartbeat_count, status, body):
+    handler.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+    for _ in range(heartbeat_count):
+        handler.wfile.write(b"1\r\n%s\r\n" % HEARTBEAT)
+        time.sleep(0.1)
+    handler.wfile.write(b"%x\r\n%s%s\r\n0\r\n\r\n" % (len(body) + 2, status.to_bytes(2), body))
+
+
+def test_heartbeats_prevent_hedges_and_the_timeout(start_server, tls_files):
+    def respond_late(handler):
+        preferences.append(handler.headers["Prefer"])
+        send_heartbeats_and_reply(handler, 25, 409, b"late")
+
+    preferences, urls = [], (f"https://127.0.0.1:{start_server(respond_late)}",)
+    with create_hedging_transport(tls_files, urls) as transport:
+        assert transport.post(urls[0], "/", b"", 2.0, lambda: None) == (409, b"late")
+    assert preferences == ["heartbeats"]
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_refusal_of_a_hedge_does_not_replace_a_slow_reply(start_server, tls_files, is_streamed):
     def refuse_request(handler):
-        send_reply(handler, 503, b"")
-        handler.rfile.read()
+        if is_streamed:
+            send_heartbeats_and_reply(handler, 1, 503, b"")
+        else:
+            send_reply(handler, 503, b"")
+        with suppress(ConnectionResetError):
+            handler.rfile.read()
         is_hedge_closed.set()
 
     def respond_late(handler):

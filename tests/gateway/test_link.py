@@ -19,6 +19,7 @@ from fedbandit.server.gateway.messages import LINK_FORMAT, MAX_FRAME_BYTES, Gran
 from fedbandit.server.hold_messages import HoldQuery, HoldReport, Renewal, Revision
 from fedbandit.server.http import HttpRequest, Response, generate_token, hash_token
 from fedbandit.server.local_cluster import LocalCluster
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from tests.coordinator.harness import CATALOGUE, seal_increment
 from tests.coordinator.live import TIMEOUT_S, create_test_deployment
 from tests.gateway.harness import create_gateway_client, request_once, run_gateways
@@ -139,7 +140,10 @@ def test_large_frame_is_refused_at_its_header(system):
 @pytest.mark.parametrize(
     ("messages", "expected_text"),
     [
-        ([RelayedRequest("/v4/view", bytes(32), encode_message(["store-1", []]))] * 2_500, "open requests"),
+        (
+            [RelayedRequest("/v4/view", bytes(32), encode_message(["store-1", []]))] * (MAX_CORE_QUEUE_LENGTH + 100),
+            "open requests",
+        ),
         ([HoldQuery(Revision(1, 0, 0), [], False)] * 2, "one open query"),
         ([HoldQuery(Revision(1, 0, 0), [], False, {b"": [Renewal("", b"")] * 2_001})], "2000 renewals"),
     ],
@@ -169,19 +173,19 @@ def test_mutated_frames_get_a_response_or_a_refusal(system):
             assert link.read_until(lambda each: isinstance(each, tuple) or each.window is None)
 
 
-def test_core_divides_its_queue_between_the_links(system):
+def test_core_divides_the_holds_between_all_links_and_its_queue_only_between_busy_ones(system):
     with open_link(system) as link, open_link(system), open_link(system):
-        grant = link.read_until(lambda grant: grant.window.request_count == 600)  # With the real gateway's link.
-    assert grant.window.hold_count == 125
+        grant = link.read_until(lambda grant: grant.window.hold_count == 125)  # With the real gateway's link.
+    assert grant.window.request_count == MAX_CORE_QUEUE_LENGTH
 
 
 def test_core_forgets_a_link_as_soon_as_it_closes(system):
     """Otherwise `status --wait` would take a gateway that has just been restarted for connected."""
     with open_link(system) as link:
         with open_link(system) as other:
-            link.read_until(lambda grant: grant.window.request_count == 800)
+            link.read_until(lambda grant: grant.window.hold_count == 167)
             other.connection.shutdown(socket.SHUT_RDWR)
         link.send_messages(RelayedRequest(RESERVE_PATH, bytes(32), b""))
         link.read_response()
-        counts = [link.read_until(lambda _: True).window.request_count for _ in range(4)]
-    assert counts[-1] >= 1_200
+        counts = [link.read_until(lambda _: True).window.hold_count for _ in range(4)]
+    assert counts[-1] >= 250

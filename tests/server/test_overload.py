@@ -10,6 +10,7 @@ from fedbandit.server.overload import (
     BACKLOG,
     CORE_CPU_AVERAGING_S,
     MAX_BUSY_CONNECTION_COUNT,
+    MAX_QUEUED_COUNT,
     OVERLOAD_BACKLOG,
     SAMPLING_STEP,
     AdmissionControl,
@@ -29,12 +30,19 @@ from fedbandit.server.overload import (
     ids=["overloaded", "busy", "stalled-connections"],
 )
 def test_backlog_is_short_only_when_busy_with_many_connections(cpu_fraction, connection_count, expected_backlog):
-    assert choose_limits(cpu_fraction, connection_count, 0.0, 0.0) == (expected_backlog, False)
+    assert choose_limits(cpu_fraction, connection_count, 0.0, 0.0, 0) == (expected_backlog, False)
+
+
+def test_requests_with_heartbeats_cause_no_drop_until_the_queue_is_long():
+    assert choose_limits(1.0, 0, 1.0, 0.0, MAX_QUEUED_COUNT) == (BACKLOG, False)
+    assert choose_limits(1.0, 0, 1.0, 0.0, MAX_QUEUED_COUNT + 1) == (BACKLOG, True)
 
 
 def test_admission_starts_earlier_only_while_the_core_uses_its_cpu():
     """A core that waits for an election has the same queue, but no CPU time."""
-    core = SimpleNamespace(get_queue_share=lambda: 0.9, get_held_count=lambda: 0, read_core_cpu_s=lambda: 0.0)
+    core = SimpleNamespace(
+        get_queue_share=lambda: 0.9, get_held_count=lambda: 0, get_queued_count=lambda: 0, read_core_cpu_s=lambda: 0.0
+    )
     with socket.create_server(("127.0.0.1", 0)) as listener:
         for core.read_core_cpu_s, is_limiting in ((lambda: 0.0, False), (time.monotonic, True)):
             admission = AdmissionControl(listener, core)

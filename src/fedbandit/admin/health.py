@@ -57,10 +57,14 @@ def combine_gateways(reports: Sequence[ReplicaReport], urls: Mapping[str, str] |
         newest = max(statuses, key=lambda status: (status.epoch or 0, status.position), default=None)
         urls = {} if newest is None else {each.name: each.url for each in newest.gateways}
     gateways = {name: GatewayLinks(name, url) for name, url in sorted(urls.items())}
+    replica_count = max((status.replica_count for status in statuses), default=0)
     for links in (each for status in statuses for each in status.gateways):
         if links.worker_count and (total := gateways.get(links.name)) is not None:
             worker_count, held_count = total.worker_count + links.worker_count, total.held_count + links.held_count
-            gateways[links.name] = replace(links, worker_count=worker_count, held_count=held_count)
+            missing_count = max(total.missing_replica_count, replica_count - (links.replica_count or replica_count))
+            gateways[links.name] = replace(
+                links, worker_count=worker_count, held_count=held_count, missing_replica_count=missing_count
+            )
     return list(gateways.values())
 
 

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+import click
+
 from fedbandit.cli.output import print_table
 from fedbandit.coordinator.admin.formatting import format_minute
 from fedbandit.server.replica_status import GatewayLinks
@@ -10,6 +12,12 @@ from fedbandit.server.replica_status import GatewayLinks
 def print_gateways(gateways: Sequence[GatewayLinks]) -> None:
     titles = ("gateway", "name", "state", "version", "workers", "held downloads", "certificate expires")
     print_table(titles, map(_format_gateway, gateways))
+    for gateway in gateways:
+        if gateway.missing_replica_count:
+            click.echo(
+                f"Warning: the gateway.toml of {gateway.name} lacks {gateway.missing_replica_count} of the replicas, "
+                f"so it cannot fail over to them. Copy gateways/{gateway.name}/ to its host again, and restart it."
+            )
 
 
 def _format_gateway(gateway: GatewayLinks) -> list[object]:

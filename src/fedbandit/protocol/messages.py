@@ -35,6 +35,10 @@ PREVIOUS_PATH_PREFIX = "/v3/"
 HEARTBEAT = b"\xc0"
 """Bytes of this value can start the body of a held download. The reply's status and then its body follow them."""
 STREAMED_STATUS_BYTES = 2
+HEARTBEAT_PREFERENCE = "heartbeats"
+"""With this value in `Prefer`, any other request can get heartbeats too, while it is in a queue that moves."""
+FIRST_QUEUE_HEARTBEAT_S = 0.1
+QUEUE_HEARTBEAT_INTERVAL_S = 0.5
 
 PENDING_HOLD_S = 4.0
 """A replica may hold a masked upload this long for its cohort, which saves the store a second connection."""

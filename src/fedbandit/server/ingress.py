@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.host_tuning import ignore_refusal, lower_priority, raise_file_limit
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES, MAX_STORE_COUNT
+from fedbandit.protocol.messages import HEARTBEAT_PREFERENCE, UPLOAD_PATH
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
 from fedbandit.server.core_link import LOCAL_CORE_LINK_NAME, CoreLink, Directive, LocalCoreLink
@@ -44,6 +45,7 @@ from fedbandit.server.http import (
 )
 from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
 from fedbandit.server.reply_stream import ReplyStream, write_response
+from fedbandit.server.request_queue import RequestQueue
 from fedbandit.server.routes import READY_PATH, build_text_response
 
 logger = logging.getLogger(__name__)
@@ -53,6 +55,7 @@ NICENESS = 5
 """Under overload, the core and etcd finish the admitted requests before a worker admits more."""
 HEARTBEAT_INTERVAL_S = 1.0
 MAX_FORWARDED_COUNT = 4_096
+"""It also limits the `RequestQueue`."""
 MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
 """A token above its limit waits this long for its refusal, which slows a client that ignores Retry-After."""
@@ -106,6 +109,9 @@ class Ingress:
             min(raise_file_limit() // descriptors_per_connection, MAX_STORE_COUNT) * HELD_DESCRIPTOR_SHARE
         )
         self._downloads = HeldDownloads(core, max_held_count)
+        self._queue = RequestQueue(core)
+        self._unqueued_count = 0
+        """The forwarded requests of stores that take no heartbeats."""
         self._is_draining = asyncio.Event()
         self._is_closed = False
         self._request_counts: dict[bytes, int] = {}
@@ -114,7 +120,8 @@ class Ingress:
 
     async def serve(self, listener: Listener) -> None:
         """Return once the worker has drained."""
-        await _wait_for_first(serve_https(self.handle_request, listener, self), self._downloads.run(), self._drain())
+        server = serve_https(self.handle_request, listener, self)
+        await _wait_for_first(server, self._downloads.run(), self._queue.run(), self._drain())
 
     def start_draining(self) -> None:
         """Fail the readiness probe, refuse new holds and end the others gradually. Uploads go on until the last."""
@@ -133,7 +140,10 @@ class Ingress:
                     await channel.closed.wait()
 
     def get_queue_share(self) -> float:
-        return self._core.get_queue_length() / self._core.window.request_count
+        return max(0, self._unqueued_count - self._core.get_held_count()) / self._core.window.request_count
+
+    def get_queued_count(self) -> int:
+        return self._queue.count
 
     def read_core_cpu_s(self) -> float:
         return self._core.read_core_cpu_s()
@@ -195,12 +205,22 @@ class Ingress:
         if is_hold and self._is_draining.is_set():
             self._refuse_request(protocol, _STOPPING_RESPONSE)
             return
+        is_queued = not is_hold and scope.headers.get("prefer") == HEARTBEAT_PREFERENCE
+        if is_queued and self._queue.count >= MAX_FORWARDED_COUNT:
+            raise RefusedError(_QUEUE_FULL)
         stream = ReplyStream(protocol, functools.partial(self._finish_request, token_hash), accepts_deflate)
         self._request_counts[token_hash] = count + 1
         if is_hold:
             self._downloads.add_download(request, stream)
+        elif is_queued:
+            self._queue.add_request(request, stream, is_upload=scope.path == UPLOAD_PATH)
         else:
-            self._core.forward(request, stream.write_response)
+            self._unqueued_count += 1
+            self._core.forward(request, functools.partial(self._receive_unqueued_response, stream))
+
+    def _receive_unqueued_response(self, stream: ReplyStream, response: Response) -> None:
+        self._unqueued_count -= 1
+        stream.write_response(response)
 
     def _finish_request(self, token_hash: bytes) -> None:
         if count := self._request_counts.pop(token_hash) - 1:

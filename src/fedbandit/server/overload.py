@@ -13,15 +13,17 @@ from fedbandit.protocol.host_tuning import ignore_refusal
 
 BACKLOG = 1_024
 OVERLOAD_BACKLOG = 2
-MAX_BUSY_CONNECTION_COUNT = 900
-"""Just under a second of a worker's capacity."""
+MAX_BUSY_CONNECTION_COUNT = 1_500
+"""Without those that wait for the core. Just under a second of a worker's capacity."""
+MAX_QUEUED_COUNT = 2_000
+"""Of a worker's requests that get heartbeats. Those take a tenth of its CPU time at this length."""
 BUSY_CPU_FRACTION = 0.3
 """Low, because a saturated worker shares its cores with the other workers, the core and etcd."""
-MAX_CORE_QUEUE_LENGTH = 2_400
+MAX_CORE_QUEUE_LENGTH = 4_000
 """For all workers of a replica together. It covers an election, or commits on slow disks."""
 SATURATED_CORE_CPU_FRACTION = 0.6
 SATURATED_LIMIT_SHARE = 0.45
-"""Of both limits, while the core is saturated. A longer queue then only makes the admitted stores hedge."""
+"""Of that limit, while the core is saturated. A longer queue only makes stores without heartbeats hedge."""
 CORE_CPU_AVERAGING_S = 0.2
 SAMPLED_DESCRIPTOR_COUNT = 8_192
 """Beyond the most held requests so far. The kernel assigns the lowest free descriptor."""
@@ -53,12 +55,12 @@ def find_cpu_clock(pid: int) -> int:
 
 
 def choose_limits(
-    cpu_fraction: float, connection_count: int, core_cpu_fraction: float, queue_share: float
+    cpu_fraction: float, connection_count: int, core_cpu_fraction: float, queue_share: float, queued_count: int
 ) -> tuple[int, bool]:
     """Return the backlog, and whether to drop SYNs. Stalled connections cost no CPU time, and are no overload."""
     limit_share = SATURATED_LIMIT_SHARE if core_cpu_fraction > SATURATED_CORE_CPU_FRACTION else 1.0
-    is_lagging = cpu_fraction > BUSY_CPU_FRACTION and connection_count > limit_share * MAX_BUSY_CONNECTION_COUNT
-    return OVERLOAD_BACKLOG if is_lagging else BACKLOG, queue_share > limit_share
+    is_lagging = cpu_fraction > BUSY_CPU_FRACTION and connection_count > MAX_BUSY_CONNECTION_COUNT
+    return OVERLOAD_BACKLOG if is_lagging else BACKLOG, queue_share > limit_share or queued_count > MAX_QUEUED_COUNT
 
 
 def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> None:
@@ -77,7 +79,10 @@ def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> Non
 
 class CoreLoad(Protocol):
     def get_queue_share(self) -> float:
-        """Return the requests that wait for the core, over this worker's part of `MAX_CORE_QUEUE_LENGTH`."""
+        """Return the requests that wait without heartbeats, over this worker's part of `MAX_CORE_QUEUE_LENGTH`."""
+
+    def get_queued_count(self) -> int:
+        """Return how many requests wait with heartbeats."""
 
     def read_core_cpu_s(self) -> float: ...
 
@@ -115,13 +120,13 @@ class AdmissionControl:
         core_excess_s = core_cpu_s - self._core_cpu_s - self._core_cpu_fraction * elapsed_s
         self._core_cpu_fraction += core_excess_s / max(elapsed_s, CORE_CPU_AVERAGING_S)
         self._update_s, self._cpu_s, self._core_cpu_s = now_s, cpu_s, core_cpu_s
-        held_count = self._core_load.get_held_count()
+        held_count, queued_count = self._core_load.get_held_count(), self._core_load.get_queued_count()
         held_descriptor_count = held_count * self._descriptors_per_connection
         self._descriptor_end = max(self._descriptor_end, held_descriptor_count + SAMPLED_DESCRIPTOR_COUNT)
         descriptor_count = estimate_descriptor_count(self._descriptor_end) if cpu_fraction > BUSY_CPU_FRACTION else 0
-        connection_count = descriptor_count // self._descriptors_per_connection
+        connection_count = descriptor_count // self._descriptors_per_connection - held_count - queued_count
         backlog, is_dropping = choose_limits(
-            cpu_fraction, connection_count - held_count, self._core_cpu_fraction, self._core_load.get_queue_share()
+            cpu_fraction, connection_count, self._core_cpu_fraction, self._core_load.get_queue_share(), queued_count
         )
         if backlog != self._backlog:
             self._backlog = backlog

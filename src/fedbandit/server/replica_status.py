@@ -14,7 +14,7 @@ REPLICA_PATH = "/admin/v2/replica"
 
 
 class GatewayLinks(msgspec.Struct, frozen=True, gc=False):
-    """The workers of one registered gateway that use one replica. Without any, the last two fields are null."""
+    """The workers of one registered gateway that use one replica. Without any, its version and expiry are null."""
 
     name: str
     url: str
@@ -22,6 +22,10 @@ class GatewayLinks(msgspec.Struct, frozen=True, gc=False):
     held_count: int = 0
     version: str | None = None
     certificate_expiry_s: float | None = None
+    replica_count: int = 0
+    """Of the addresses in the gateway.toml with which its workers have started. 0 if it is unknown."""
+    missing_replica_count: int = 0
+    """By how many the cluster's replicas exceed that. Only `fedbandit status` and `gateways list` set it."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):

@@ -31,9 +31,10 @@ def compress_response(response: Response) -> Response:
 class ReplyStream:
     """The first heartbeat sends status 200, so the real status then travels in the body."""
 
-    __slots__ = ("_accepts_deflate", "_on_finish", "_protocol", "_writer")
+    __slots__ = ("_accepts_deflate", "_on_finish", "_protocol", "_writer", "is_finished")
 
     def __init__(self, protocol: HTTPProtocol, on_finish: Callable[[], None], accepts_deflate: bool) -> None:
+        self.is_finished = False
         self._protocol = protocol
         self._on_finish = on_finish
         self._accepts_deflate = accepts_deflate
@@ -44,6 +45,7 @@ class ReplyStream:
         self._writer.write_bytes(HEARTBEAT, _ignore_event, _ignore_event)
 
     def write_response(self, response: Response) -> None:
+        self.is_finished = True
         self._on_finish()
         if self._writer is None:
             write_response(self._protocol, compress_response(response) if self._accepts_deflate else response)

@@ -11,9 +11,18 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
+from fedbandit.protocol.messages import FIRST_QUEUE_HEARTBEAT_S, QUEUE_HEARTBEAT_INTERVAL_S
+
 HEDGE_DELAY_PER_TIMEOUT = 0.2
 HEDGE_DELAY_PER_ROUND_TRIP = 2.5
-HEDGE_DELAY_PER_HANDSHAKE_TIME = 1.25
+HEDGE_DELAY_PER_HANDSHAKE_TIME = 2.5
+"""A handshake passes the queue of the server's TLS thread once, and a request with its reply twice."""
+HANDSHAKE_DELAY_FACTOR = 2.5
+"""A server that has accepted the connection is more often busy than hung, and a hedge doubles the costliest step."""
+HEARTBEAT_GRACE_S = 0.07
+"""For a worker's timers and batches."""
+MAX_HEARTBEAT_COUNT = 60
+"""Later ones are no progress, so that a request ends."""
 HEDGE_DELAY_PER_REPLY_TIME = 1.5
 TIMEOUT_PER_ROUND_TRIP = 2.0
 """Added to `timeout_s`, because the short timeout of a fast link would expire on a slow one."""
@@ -30,7 +39,9 @@ class Stage(enum.IntEnum):
     SENDING = 1
     """From the end of the TCP handshake until the whole request is sent."""
     WAITING = 2
-    RECEIVING = 3
+    QUEUED = 3
+    """The server has sent a heartbeat."""
+    RECEIVING = 4
 
 
 class Attempt(Protocol):
@@ -79,7 +90,7 @@ class HedgedRequest(Generic[AttemptT]):
         self._link_times = link_times
         self._timeout_s = timeout_s
         self._is_held = is_held
-        self._hedge_count = 0
+        self._hedge_count = self._heartbeat_count = 0
         self._extra_starts_s: dict[AttemptT, float] = {}
         self._handshake_starts_s: dict[AttemptT, float] = {}
         self._progress_s = self._attempt_start_s = now_s
@@ -100,6 +111,11 @@ class HedgedRequest(Generic[AttemptT]):
             for later in attempts[attempts.index(attempt) + 1 :]:
                 if self.attempts[later][0] < stage:
                     self._close_attempt(later)
+
+    def record_heartbeat(self, attempt: AttemptT, now_s: float) -> None:
+        self._heartbeat_count += 1
+        if self._heartbeat_count <= MAX_HEARTBEAT_COUNT:
+            self.record_progress(attempt, Stage.QUEUED, now_s)
 
     def record_failure(self, attempt: AttemptT, now_s: float) -> bool:
         """Return whether another attempt goes on. A replica that accepts no connection is replaced at once."""
@@ -154,6 +170,13 @@ class HedgedRequest(Generic[AttemptT]):
             HEDGE_DELAY_PER_ROUND_TRIP * self._link_times.round_trip_s,
             HEDGE_DELAY_PER_REPLY_TIME * min(self._link_times.replies_s) if is_waiting else 0.0,
         )
+        stage = max(stage for stage, _ in self.attempts.values())
+        if stage is Stage.SENDING and self._handshake_starts_s:
+            delay_s *= HANDSHAKE_DELAY_FACTOR
+        elif stage is Stage.WAITING:
+            delay_s = max(delay_s, self._link_times.round_trip_s + FIRST_QUEUE_HEARTBEAT_S + HEARTBEAT_GRACE_S)
+        elif stage is Stage.QUEUED:
+            delay_s += QUEUE_HEARTBEAT_INTERVAL_S
         # Each connected attempt suggests a busy cluster. An unanswered connection attempt costs no replica anything.
         connected_count = sum(stage > Stage.CONNECTING for stage, _ in self.attempts.values())
         return self._progress_s + delay_s * max(1, connected_count)
@@ -165,4 +188,5 @@ class HedgedRequest(Generic[AttemptT]):
 
     def _close_attempt(self, attempt: AttemptT) -> None:
         del self.attempts[attempt]
+        self._handshake_starts_s.pop(attempt, None)
         attempt.close()

@@ -19,6 +19,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import SplitResult, unquote, urlsplit
 
 from fedbandit.client.http.hedging import Stage
+from fedbandit.protocol.messages import HEARTBEAT_PREFERENCE
 from fedbandit.protocol.worker import start_call
 
 T = TypeVar("T")
@@ -65,14 +66,20 @@ class HttpsConnection:
         """Whether no byte awaits a read. It takes a tenth of the time of an attempt to read."""
         return self.is_reusable and not cast(ssl.SSLSocket, self.socket).pending()
 
-    def start_request(self, path: str, token: str, body: bytes, address_timeout_s: float) -> None:
+    def start_request(
+        self, path: str, token: str, body: bytes, address_timeout_s: float, *, takes_heartbeats: bool
+    ) -> None:
         """Only `advance_request` raises, so a malformed URL fails no other attempt."""
-        self.reply_start, self._steps = None, self._run_request(path, token, body, address_timeout_s)
+        headers = f"Authorization: Bearer {token}\r\n" + (
+            f"Prefer: {HEARTBEAT_PREFERENCE}\r\n" if takes_heartbeats else ""
+        )
+        self.reply_start, self._steps = None, self._run_request(path, headers, body, address_timeout_s)
 
     def wait_for_more(self) -> None:
         """Set `reply_start` to None until more bytes have arrived. It then has all of them."""
         assert self.socket is not None and self.reply_start is not None
         self._steps, self.reply_start = self._extend_reply(self.socket, self.reply_start), None
+        self.events = select.POLLIN
 
     def advance_request(self) -> Iterator[Progress]:
         """Do what is possible without waiting. Raises `OSError` or `ValueError`."""
@@ -87,12 +94,9 @@ class HttpsConnection:
             self.socket.close()
             self.socket = None
 
-    def _run_request(self, path: str, token: str, body: bytes, address_timeout_s: float) -> Steps[None]:
+    def _run_request(self, path: str, headers: str, body: bytes, address_timeout_s: float) -> Steps[None]:
         url = urlsplit(self.replica_url)
-        head = (
-            f"POST {path} HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {token}\r\n"
-            f"Content-Length: {len(body)}\r\n\r\n"
-        )
+        head = f"POST {path} HTTP/1.1\r\nHost: {url.netloc}\r\n{headers}Content-Length: {len(body)}\r\n\r\n"
         request = head.encode("ascii") + body
         connection = self.socket or (yield from self._connect(url, address_timeout_s))
         connection.setblocking(False)
@@ -102,7 +106,7 @@ class HttpsConnection:
 
     def _extend_reply(self, connection: socket.socket, received: bytes) -> Steps[None]:
         if not (record := (yield from self._receive_record(connection))):
-            raise ConnectionResetError("the connection closed during a held download")
+            raise ConnectionResetError("the connection closed after a heartbeat")
         self.reply_start = received + record
 
     def _receive_record(self, connection: socket.socket) -> Steps[bytes]:

@@ -40,7 +40,11 @@ _HEARTBEATS_PATTERN = re.compile(
     re.IGNORECASE,
 )
 """The start of a chunked response that has only heartbeats so far."""
-_UNAVAILABLE_STATUS_LINE = b"HTTP/1.1 503"
+_UNAVAILABLE_PATTERN = re.compile(
+    rb"HTTP/1\.1 503|%s[0-9a-f]+\r\n%s*%s"
+    % (_HEARTBEATS_PATTERN.pattern, HEARTBEAT, re.escape((503).to_bytes(STREAMED_STATUS_BYTES))),
+    re.IGNORECASE,
+)
 
 
 class TransportError(FedbanditError):
@@ -112,6 +116,7 @@ class HttpsTransport:
         self._hedge_urls: list[str] = []
         """Empty for the aggregator, whose batches are too large and too slow to send twice."""
         self._held_path = None
+        self._is_store = isinstance(config, StoreConfig)
         if isinstance(config, StoreConfig):
             self._hedge_urls = random.SystemRandom().sample(config.replica_urls, len(config.replica_urls))
             self._held_path = None if config.privacy.aggregator_key is None else UPLOAD_PATH
@@ -127,7 +132,7 @@ class HttpsTransport:
     ) -> tuple[int, bytes]:
         with self._close_on_error():
             connection = self._run_attempts(replica_url, path, body, timeout_s, on_wait, waits_for_reply=True)
-            return self._read_reply(connection, timeout_s, on_wait)
+            return _remove_heartbeats(*self._read_reply(connection, timeout_s, on_wait))
 
     def send_request(
         self, replica_url: str, path: str, body: bytes, timeout_s: float, on_wait: Callable[[], int | None]
@@ -144,7 +149,7 @@ class HttpsTransport:
             list(connection.advance_request())
             if connection.reply_start is None:
                 return None
-            if _HEARTBEATS_PATTERN.fullmatch(connection.reply_start) and len(connection.reply_start) < RECEIVE_BYTES:
+            if _has_only_heartbeats(connection.reply_start):
                 connection.wait_for_more()
                 return HEARTBEAT_REPLY
             return _remove_heartbeats(*self._read_reply(connection, timeout_s, on_wait))
@@ -184,9 +189,13 @@ class HttpsTransport:
 
         def start_attempt(replica_url: str, connection: HttpsConnection | None = None) -> HttpsConnection:
             connection = connection or HttpsConnection(replica_url, self._tls_context)
-            connection.start_request(path, self._token, body, address_timeout_s=timeout_s / 2)
+            connection.start_request(
+                path, self._token, body, address_timeout_s=timeout_s / 2, takes_heartbeats=takes_heartbeats
+            )
             return connection
 
+        is_held = path == self._held_path or not waits_for_reply
+        takes_heartbeats = self._is_store and not is_held
         kept = self._connection
         self._substitute_count = self._substitute_count + 1 if kept and kept.replica_url != url else 0
         is_selected = url == self._requested_url and self._substitute_count < MAX_SUBSTITUTE_REQUEST_COUNT
@@ -201,7 +210,7 @@ class HttpsTransport:
             link_times=self._link_times,
             # The kernel buffers a request, so its transmission is part of the wait for the reply.
             timeout_s=timeout_s + len(body) / MIN_BYTES_PER_S / 4,
-            is_held=path == self._held_path or not waits_for_reply,
+            is_held=is_held,
             now_s=time.monotonic(),
         )
         with closing(request):
@@ -228,6 +237,10 @@ class HttpsTransport:
         return response.status, body
 
 
+def _has_only_heartbeats(reply_start: bytes) -> bool:
+    return len(reply_start) < RECEIVE_BYTES and _HEARTBEATS_PATTERN.fullmatch(reply_start) is not None
+
+
 def _remove_heartbeats(status: int, body: bytes) -> tuple[int, bytes]:
     if not body.startswith(HEARTBEAT):
         return status, body
@@ -249,9 +262,14 @@ def _advance_attempts(request: HedgedRequest[HttpsConnection], *, waits_for_repl
             if not request.record_failure(attempt, time.monotonic()):
                 raise
         else:
-            if (reply := attempt.reply_start) is not None:
-                if len(request.attempts) == 1 or (reply and not reply.startswith(_UNAVAILABLE_STATUS_LINE)):
-                    return attempt
+            if (reply := attempt.reply_start) is None:
+                continue
+            if _has_only_heartbeats(reply):
+                request.record_heartbeat(attempt, time.monotonic())
+                attempt.wait_for_more()
+            elif len(request.attempts) == 1 or (reply and not _UNAVAILABLE_PATTERN.match(reply)):
+                return attempt
+            else:
                 request.record_failure(attempt, time.monotonic())
     return None
 

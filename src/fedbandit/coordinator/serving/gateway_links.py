@@ -1,4 +1,4 @@
-"""The core's side of the gateways' links: it checks each one's token, and divides its queue between them."""
+"""The core's side of the gateways' links: it checks each one's token, and divides its queue between the busy ones."""
 
 import time
 from collections import Counter
@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.protocol.codec import encode_message
-from fedbandit.server.core_link import divide_window
+from fedbandit.server.core_link import Window, divide_window
 from fedbandit.server.gateway.messages import Grant, LinkCheck
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import Response
@@ -21,10 +21,13 @@ class GatewayLinkTable:
         self._response_counts = response_counts
         self._checks: dict[bytes, tuple[float, LinkCheck]] = {}
         """By link ID, the last one that was granted and its time, oldest first."""
+        self._busy_ids: set[bytes] = set()
+        """The links that use at least half of an even share. The others together use less than half of the queue."""
 
     def answer_check(self, check: LinkCheck, gateways: Mapping[str, Gateway] | None) -> Response:
         """`gateways` is None while the replica serves no stores."""
         self._checks.pop(check.link_id, None)
+        self._busy_ids.discard(check.link_id)
         self._remove_expired_links()
         if gateways is None:
             grant = Grant(None, "the replica is not ready")
@@ -33,7 +36,10 @@ class GatewayLinkTable:
         else:
             self._checks[check.link_id] = time.monotonic(), check
             self._response_counts.update(check.load.refusal_counts)
-            grant = Grant(divide_window(len(self._checks)))
+            even_window = divide_window(len(self._checks))
+            grant = Grant(Window(divide_window(len(self._busy_ids) + 1).request_count, even_window.hold_count))
+            if 2 * check.open_count >= even_window.request_count:
+                self._busy_ids.add(check.link_id)
         return Response(TICKET_STATUS, encode_message(grant))
 
     def describe_gateways(self, gateways: Mapping[str, Gateway]) -> tuple[GatewayLinks, ...]:
@@ -45,11 +51,12 @@ class GatewayLinkTable:
         if not checks:
             return GatewayLinks(name, gateway.url)
         held_count = sum(check.load.held_count for check in checks)
-        return GatewayLinks(
-            name, gateway.url, len(checks), held_count, checks[0].version, checks[0].certificate_expiry_s
-        )
+        version, expiry_s = checks[0].version, checks[0].certificate_expiry_s
+        replica_count = min(check.replica_count for check in checks)
+        return GatewayLinks(name, gateway.url, len(checks), held_count, version, expiry_s, replica_count)
 
     def _remove_expired_links(self) -> None:
         expiry_s = time.monotonic() - LINK_EXPIRY_S
         while self._checks and self._checks[link_id := next(iter(self._checks))][0] < expiry_s:
             del self._checks[link_id]
+            self._busy_ids.discard(link_id)

@@ -32,6 +32,8 @@ class Hello(msgspec.Struct, frozen=True, array_like=True, tag=-10):
     token: Token
     version: Version
     certificate_expiry_s: Seconds
+    replica_count: Count = 0
+    """Of the addresses in its gateway.toml that it started with. 0 if it is unknown."""
 
 
 class WorkerLoad(msgspec.Struct, frozen=True, array_like=True, tag=-11):
@@ -73,3 +75,6 @@ class LinkCheck(msgspec.Struct, frozen=True, array_like=True, tag=-3):
     version: str
     certificate_expiry_s: float
     load: WorkerLoad
+    open_count: int = 0
+    """The link's requests that wait for the core."""
+    replica_count: int = 0

@@ -170,7 +170,14 @@ class RelayLink(Channel):
         if hello.link_format != LINK_FORMAT:
             raise ProtocolError(f"link_format is {hello.link_format}, expected {LINK_FORMAT}")
         token_hash, load = hash_token(hello.token), WorkerLoad(0, {})
-        self._check = LinkCheck(os.urandom(8), token_hash, hello.version, hello.certificate_expiry_s, load)
+        self._check = LinkCheck(
+            os.urandom(8),
+            token_hash,
+            hello.version,
+            hello.certificate_expiry_s,
+            load,
+            replica_count=hello.replica_count,
+        )
         self._send_check()
 
     def _send_check(self) -> None:
@@ -178,7 +185,7 @@ class RelayLink(Channel):
         if self._silent_count > MAX_SILENT_GRANT_COUNT:
             self.refuse("the gateway's worker has not reported its load")
         if (check := self._check) is not None and not self._is_refused:
-            self._relay.core.forward(check, self._receive_grant)
+            self._relay.core.forward(replace(check, open_count=self._open_count), self._receive_grant)
             self._check = replace(check, load=WorkerLoad(check.load.held_count, {}))
 
     def _receive_grant(self, response: Response) -> None:

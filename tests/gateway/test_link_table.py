@@ -1,0 +1,40 @@
+"""What the core grants to the gateways' links, and what it reports about them."""
+
+from collections import Counter
+
+import msgspec
+from msgspec.structs import replace
+
+from fedbandit.coordinator.serving.gateway_links import GatewayLinkTable
+from fedbandit.coordinator.state.gateways import Gateway
+from fedbandit.protocol.codec import decode_message, load_toml
+from fedbandit.server.gateway.config import GatewayConfig
+from fedbandit.server.gateway.messages import Grant, LinkCheck, WorkerLoad
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
+from tests.admin.harness import run_chain
+from tests.gateway.harness import run_gateways
+from tests.waiting import wait_until
+
+
+def test_idle_links_do_not_narrow_the_window_of_busy_ones():
+    def list_windows(open_counts):
+        for _ in range(2):
+            checks = [LinkCheck(bytes([x]), bytes(32), "1", 0, WorkerLoad(0, {}), n) for x, n in enumerate(open_counts)]
+            grants = [decode_message(table.answer_check(check, gateways).body, Grant) for check in checks]
+        return [grant.window.request_count for grant in grants]
+
+    table, gateways = GatewayLinkTable(Counter()), {"west": Gateway("https://west:1", bytes(32))}
+    assert list_windows([1_000] * 20) == [MAX_CORE_QUEUE_LENGTH // 20] * 20
+    assert list_windows([1_000] * 2 + [1] * 18)[:2] == [MAX_CORE_QUEUE_LENGTH // 2] * 2
+
+
+def test_status_warns_of_a_gateway_that_lacks_a_replica(tmp_path):
+    with run_chain(tmp_path, replica_count=3) as chain, run_gateways(chain.deployment) as gateways:
+        assert "lacks" not in chain.run_command("status", "--wait", 60)
+        gateways.kill_replica(0)
+        config = load_toml(gateways.config_paths[0], GatewayConfig)
+        gateways.config_paths[0].write_bytes(msgspec.toml.encode(replace(config, replicas=config.replicas[:1])))
+        gateways.start_replica(0)
+        warning = "the gateway.toml of gateway-1 lacks 2 of the replicas"
+        wait_until(lambda: warning in chain.run_command("status", "--wait", 60))
+        assert warning in chain.run_command("gateways", "list")
