@@ -43,11 +43,11 @@ async def wait_until(is_done):
         await asyncio.sleep(0.005)
 
 
-def run_with_link(scenario):
+def run_with_link(scenario, replica_count=2):
     """`scenario` starts with five open requests, whose IDs are 0 to 4."""
 
     async def run_scenario():
-        replicas, addresses, statuses = [FakeReplica(), FakeReplica()], [], {}
+        replicas, addresses, statuses = [FakeReplica() for _ in range(replica_count)], [], {}
         async with contextlib.AsyncExitStack() as stack:
             for replica in replicas:
                 server = await asyncio.get_running_loop().create_server(replica.accept_link, "127.0.0.1", 0)
@@ -95,6 +95,20 @@ def test_open_requests_move_from_a_silent_replica_and_return_to_the_preferred_on
     monkeypatch.setattr(link_module, "MAX_STALLED_INTERVAL_COUNT", 10_000)
     monkeypatch.setattr(link_module, "STABLE_LINK_S", 0.1)
     run_with_link(check_failover)
+
+
+def test_silent_replicas_do_not_delay_the_failover_by_their_connection_timeout(monkeypatch):
+    async def check_failover(link, *arguments):
+        *replicas, _ = arguments
+        for target in (replicas[2], replicas[0], replicas[1]):
+            for replica in replicas:
+                replica.is_silent, replica.request_ids = replica is not target, []
+            await wait_until(lambda target=target: target.request_ids == [0, 1])
+
+    for name in ("CONNECT_TIMEOUT_S", "MAX_OUTAGE_S", "MAX_STALLED_INTERVAL_COUNT"):
+        monkeypatch.setattr(link_module, name, 10_000)
+    monkeypatch.setattr(link_module, "MAX_TIMEOUT_FACTOR", 1)
+    run_with_link(check_failover, replica_count=3)
 
 
 def test_open_requests_move_from_a_replica_that_grants_and_does_not_answer():

@@ -8,12 +8,16 @@ import pytest
 
 from fedbandit.server.overload import (
     BACKLOG,
-    CORE_CPU_AVERAGING_S,
+    CPU_AVERAGING_S,
     MAX_BUSY_CONNECTION_COUNT,
     MAX_QUEUED_COUNT,
+    MAX_TLS_LAG_S,
+    MIN_TLS_LAG_S,
     OVERLOAD_BACKLOG,
     SAMPLING_STEP,
     AdmissionControl,
+    LagMeter,
+    Utilization,
     choose_limits,
     estimate_descriptor_count,
     set_syn_filter,
@@ -30,12 +34,39 @@ from fedbandit.server.overload import (
     ids=["overloaded", "busy", "stalled-connections"],
 )
 def test_backlog_is_short_only_when_busy_with_many_connections(cpu_fraction, connection_count, expected_backlog):
-    assert choose_limits(cpu_fraction, connection_count, 0.0, 0.0, 0) == (expected_backlog, False)
+    assert choose_limits(Utilization(cpu_fraction, connection_count)) == (expected_backlog, 0)
 
 
 def test_requests_with_heartbeats_cause_no_drop_until_the_queue_is_long():
-    assert choose_limits(1.0, 0, 1.0, 0.0, MAX_QUEUED_COUNT) == (BACKLOG, False)
-    assert choose_limits(1.0, 0, 1.0, 0.0, MAX_QUEUED_COUNT + 1) == (BACKLOG, True)
+    assert choose_limits(Utilization(1.0, core_cpu_fraction=1.0, queued_count=MAX_QUEUED_COUNT)) == (BACKLOG, 0)
+    assert choose_limits(Utilization(1.0, queued_count=MAX_QUEUED_COUNT + 1)) == (BACKLOG, 1)
+
+
+@pytest.mark.parametrize(
+    ("load", "expected_share"),
+    [
+        (Utilization(1.0, 500, MIN_TLS_LAG_S), 0),
+        (Utilization(1.0, 500, (MIN_TLS_LAG_S + MAX_TLS_LAG_S) / 2), 0.5),
+        (Utilization(1.0, 500, 9.0), 1),
+        (Utilization(0.01, 500, 9.0), 0),
+        (Utilization(1.0, 5, 9.0), 0),
+    ],
+    ids=["no-lag", "some-lag", "long-lag", "stalled-bodies", "few-connections"],
+)
+def test_share_of_dropped_connections_follows_the_lag_of_a_busy_worker(load, expected_share):
+    assert choose_limits(load) == (BACKLOG, expected_share)
+
+
+def test_lag_ignores_a_few_slow_bodies_and_grows_while_no_read_ends():
+    meter = LagMeter()
+    for duration_s in (0.001, 0.002, 5.0):
+        meter.record_end(duration_s)
+    assert meter.take_lag_s(10.0) == 0.002
+    meter.record_start(10.0)
+    assert meter.take_lag_s(10.08) == pytest.approx(0.08)
+    meter.record_end(0.001)
+    lags_s = [meter.take_lag_s(11.0) for _ in range(20)]
+    assert lags_s[0] > MIN_TLS_LAG_S > lags_s[-1]
 
 
 def test_admission_starts_earlier_only_while_the_core_uses_its_cpu():
@@ -46,7 +77,7 @@ def test_admission_starts_earlier_only_while_the_core_uses_its_cpu():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         for core.read_core_cpu_s, is_limiting in ((lambda: 0.0, False), (time.monotonic, True)):
             admission = AdmissionControl(listener, core)
-            time.sleep(CORE_CPU_AVERAGING_S)
+            time.sleep(CPU_AVERAGING_S)
             admission.update_limits()
             assert admission.is_limiting == is_limiting
 
@@ -61,11 +92,23 @@ def test_descriptor_estimate_follows_the_open_files():
 
 def test_syn_filter_drops_new_connections_and_passes_accepted_ones():
     with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as client:
-        set_syn_filter(listener, is_dropping=True)
+        set_syn_filter(listener, 1.0)
         with pytest.raises(TimeoutError):
             socket.create_connection(listener.getsockname(), timeout=0.2)
         with listener.accept()[0] as accepted:
             client.sendall(b"x")
             assert accepted.recv(1) == b"x"
-        set_syn_filter(listener, is_dropping=False)
+        set_syn_filter(listener, 0.0)
         socket.create_connection(listener.getsockname()).close()
+
+
+def test_syn_filter_drops_the_given_share():
+    """Five standard deviations are 50. The kernel sends a dropped SYN again only after a second."""
+    with socket.create_server(("127.0.0.1", 0), backlog=BACKLOG) as listener, contextlib.ExitStack() as stack:
+        set_syn_filter(listener, 0.5)
+        connected_count = 0
+        for _ in range(400):
+            client = stack.enter_context(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
+            client.connect_ex(listener.getsockname())
+            connected_count += client.connect_ex(listener.getsockname()) == 0
+    assert connected_count == pytest.approx(200, abs=50)

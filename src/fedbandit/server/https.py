@@ -29,7 +29,7 @@ from fedbandit.protocol.host_tuning import ignore_refusal, raise_file_limit
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 from fedbandit.server import tls_relay
-from fedbandit.server.overload import BACKLOG, AdmissionControl, CoreLoad, reduce_garbage_collection
+from fedbandit.server.overload import BACKLOG, AdmissionControl, CoreLoad, LagMeter, reduce_garbage_collection
 
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
@@ -127,11 +127,11 @@ async def read_large_body(protocol: HTTPProtocol) -> bytes | None:
 
 
 class _Read(msgspec.Struct, gc=False):
-    deadline_s: float
+    start_s: float
     abort: Callable[[], None] | None = None
 
 
-class _RequestQueue:
+class _Batcher:
     """`start_request` and what it calls run on granian's callback thread, and the rest on the event loop."""
 
     def __init__(self, handle_request: RequestHandler, admission: AdmissionControl) -> None:
@@ -141,6 +141,7 @@ class _RequestQueue:
         self._requests: collections.deque[tuple[HTTPProtocol, Scope, bytes | None]] = collections.deque()
         self._is_batch_scheduled = False
         self._last_callback_s = 0.0
+        self._lag_meter = LagMeter()
         self._reads: dict[HTTPProtocol, _Read] = {}
         """The bodies that are being read. The thread that removes one owns its request."""
 
@@ -152,17 +153,19 @@ class _RequestQueue:
             return
 
         def finish_read(body: bytes) -> None:
-            if self._reads.pop(protocol, None):
+            if read := self._reads.pop(protocol, None):
+                self._lag_meter.record_end(time.monotonic() - read.start_s)
                 self._add_request(protocol, scope, body)
 
-        read = self._reads[protocol] = _Read(time.monotonic() + BODY_TIMEOUT_S)
+        read = self._reads[protocol] = _Read(self._last_callback_s)
+        self._lag_meter.record_start(read.start_s)
         read.abort = protocol.read(finish_read, functools.partial(self._abandon_read, protocol))
 
     async def abandon_late_reads(self) -> None:
         while True:
             await asyncio.sleep(BODY_TIMEOUT_CHECK_INTERVAL_S)
             for protocol, read in self._reads.copy().items():
-                if read.deadline_s < time.monotonic():
+                if read.start_s + BODY_TIMEOUT_S < time.monotonic():
                     self._abandon_read(protocol)
 
     def _wait_for_batch(self) -> None:
@@ -187,14 +190,14 @@ class _RequestQueue:
             self._loop.call_soon_threadsafe(self._handle_batch)
 
     def _handle_batch(self) -> None:
-        if not (self._requests or self._admission.is_limiting):
+        if not (self._requests or self._admission.is_limiting or self._lag_meter.has_new_read(time.monotonic())):
             self._is_batch_scheduled = False
             if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
                 return
             self._is_batch_scheduled = True
         delay_s = get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
         self._loop.call_later(delay_s, self._handle_batch)
-        self._admission.update_limits()
+        self._admission.update_limits(self._lag_meter.take_lag_s(time.monotonic()))
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())
 
@@ -210,21 +213,21 @@ async def serve_https(handle_request: RequestHandler, listener: Listener, core_l
     socket_holder = _granian.ListenerSpec(listener.address, listener.port, BACKLOG).build()
     listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))
     admission = AdmissionControl(listening_socket, core_load, listener.descriptors_per_connection)
-    queue = _RequestQueue(handle_request, admission)
+    batcher = _Batcher(handle_request, admission)
     if listener.needs_relay:
         http_address = f"\0fedbandit-{secrets.token_hex(16)}"  # An abstract address leaves no file after SIGKILL.
-        _start_granian(_granian.UnixListenerSpec(http_address, file_limit, None).build(), queue)
+        _start_granian(_granian.UnixListenerSpec(http_address, file_limit, None).build(), batcher)
         context, timeout_s = listener.create_tls_context(), listener.handshake_timeout_s
         async with await tls_relay.start_relay(listening_socket.dup(), context, http_address, timeout_s):
-            await queue.abandon_late_reads()
+            await batcher.abandon_late_reads()
     else:
-        _start_granian(socket_holder, queue, listener.certificate_path, listener.key_path)
-        await queue.abandon_late_reads()
+        _start_granian(socket_holder, batcher, listener.certificate_path, listener.key_path)
+        await batcher.abandon_late_reads()
 
 
 def _start_granian(
     socket_holder: _granian.SocketHolder,
-    queue: _RequestQueue,
+    batcher: _Batcher,
     certificate_path: str | None = None,
     key_path: str | None = None,
 ) -> None:
@@ -250,6 +253,6 @@ def _start_granian(
         *(certificate_path is not None, certificate_path, key_path, None, "tls1.3", None, None, [], False),
         (None, None),  # metrics
     )
-    application = _granian.App(queue.start_request, queue.start_request)
+    application = _granian.App(batcher.start_request, batcher.start_request)
     serve = worker.serve_str_uds if socket_holder.is_uds() else worker.serve_str
     serve(application, asyncio.get_running_loop(), _granian.WorkerSignal())

@@ -2,19 +2,31 @@
 
 import ctypes
 import gc
+import math
 import select
 import socket
+import statistics
 import struct
 import sys
 import time
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from fedbandit.protocol.host_tuning import ignore_refusal
 
 BACKLOG = 1_024
 OVERLOAD_BACKLOG = 2
-MAX_BUSY_CONNECTION_COUNT = 1_500
+MAX_BUSY_CONNECTION_COUNT = 900
 """Without those that wait for the core. Just under a second of a worker's capacity."""
+MIN_BUSY_CONNECTION_COUNT = 100
+"""With fewer, a lag shows a pause of the host or a slow link."""
+MIN_TLS_LAG_S = 0.03
+"""A batch alone takes up to 0.02 s."""
+MAX_TLS_LAG_S = 0.1
+"""A request and its reply take about twice the lag, and a store hedges after 0.2 s."""
+LAG_DECAY = 0.85
+"""For each batch. Reads end in convoys, whose last ones are short."""
+DROP_STEP_COUNT = 8
+"""The kernel compiles the filter at each change."""
 MAX_QUEUED_COUNT = 2_000
 """Of a worker's requests that get heartbeats. Those take a tenth of its CPU time at this length."""
 BUSY_CPU_FRACTION = 0.3
@@ -24,7 +36,7 @@ MAX_CORE_QUEUE_LENGTH = 4_000
 SATURATED_CORE_CPU_FRACTION = 0.6
 SATURATED_LIMIT_SHARE = 0.45
 """Of that limit, while the core is saturated. A longer queue only makes stores without heartbeats hedge."""
-CORE_CPU_AVERAGING_S = 0.2
+CPU_AVERAGING_S = 0.2
 SAMPLED_DESCRIPTOR_COUNT = 8_192
 """Beyond the most held requests so far. The kernel assigns the lowest free descriptor."""
 SAMPLING_STEP = 32
@@ -32,6 +44,7 @@ YOUNG_GENERATION_THRESHOLD = 50_000
 
 _SO_ATTACH_FILTER = 26
 _TCP_SYN_FLAG = 0x02
+_BPF_RANDOM_OFFSET = 0xFFFFF038
 
 
 def reduce_garbage_collection() -> None:
@@ -54,20 +67,71 @@ def find_cpu_clock(pid: int) -> int:
     return ~pid << 3 | 2
 
 
-def choose_limits(
-    cpu_fraction: float, connection_count: int, core_cpu_fraction: float, queue_share: float, queued_count: int
-) -> tuple[int, bool]:
-    """Return the backlog, and whether to drop SYNs. Stalled connections cost no CPU time, and are no overload."""
-    limit_share = SATURATED_LIMIT_SHARE if core_cpu_fraction > SATURATED_CORE_CPU_FRACTION else 1.0
-    is_lagging = cpu_fraction > BUSY_CPU_FRACTION and connection_count > MAX_BUSY_CONNECTION_COUNT
-    return OVERLOAD_BACKLOG if is_lagging else BACKLOG, queue_share > limit_share or queued_count > MAX_QUEUED_COUNT
+class LagMeter:
+    """How long granian's I/O thread takes to start a task, from the reads of bodies. Most bodies have already arrived.
+
+    The callback thread records, and the event loop takes the lag. A lost update only delays a measurement.
+    """
+
+    def __init__(self) -> None:
+        self._lag_s = 0.0
+        self._durations_s: list[float] = []
+        self._unanswered_since_s = math.inf
+
+    def record_start(self, now_s: float) -> None:
+        self._unanswered_since_s = min(self._unanswered_since_s, now_s)
+
+    def record_end(self, duration_s: float) -> None:
+        self._durations_s.append(duration_s)
+        self._unanswered_since_s = math.inf
+
+    def has_new_read(self, now_s: float) -> bool:
+        """Return whether the lag may be growing, and not yet limit admission."""
+        return 0 <= now_s - self._unanswered_since_s < MAX_TLS_LAG_S
+
+    def take_lag_s(self, now_s: float) -> float:
+        """Return the median read since the last call, or without one, a lower bound of the next."""
+        durations_s, self._durations_s = self._durations_s, []
+        lag_s = statistics.median(durations_s) if durations_s else now_s - self._unanswered_since_s
+        self._lag_s = max(LAG_DECAY * self._lag_s, min(lag_s, 2 * MAX_TLS_LAG_S))
+        return self._lag_s
 
 
-def set_syn_filter(listening_socket: socket.socket, *, is_dropping: bool) -> None:
-    """Make Linux drop or accept connection attempts. Accepted sockets inherit the filter, but receive no SYN."""
+class Utilization(NamedTuple):
+    cpu_fraction: float
+    connection_count: int = 0
+    """Without those that are held or queued."""
+    tls_lag_s: float = 0.0
+    """How long a request waits for the thread that also does the handshakes."""
+    core_cpu_fraction: float = 0.0
+    queue_share: float = 0.0
+    queued_count: int = 0
+
+
+def choose_limits(load: Utilization) -> tuple[int, float]:
+    """Return the backlog, and the share of SYNs to drop. Stalled connections cost no CPU time, and are no overload.
+
+    The share rises gradually with the lag, because a change takes effect only after the stores' round trip.
+    """
+    is_busy = load.cpu_fraction > BUSY_CPU_FRACTION
+    backlog = OVERLOAD_BACKLOG if is_busy and load.connection_count > MAX_BUSY_CONNECTION_COUNT else BACKLOG
+    limit_share = SATURATED_LIMIT_SHARE if load.core_cpu_fraction > SATURATED_CORE_CPU_FRACTION else 1.0
+    if load.queue_share > limit_share or load.queued_count > MAX_QUEUED_COUNT:
+        return backlog, 1.0
+    if not is_busy or load.connection_count < MIN_BUSY_CONNECTION_COUNT:
+        return backlog, 0.0
+    drop_share = (load.tls_lag_s - MIN_TLS_LAG_S) / (MAX_TLS_LAG_S - MIN_TLS_LAG_S)
+    return backlog, round(min(max(drop_share, 0.0), 1.0) * DROP_STEP_COUNT) / DROP_STEP_COUNT
+
+
+def set_syn_filter(listening_socket: socket.socket, drop_share: float) -> None:
+    """Make Linux drop a random share of connection attempts. Accepted sockets inherit the filter, but get no SYN."""
     instructions = (  # Classic BPF: operation, jump if true, jump if false, operand.
         (0x30, 0, 0, 13),  # Load the TCP header's flags.
-        (0x45, 0, 1, _TCP_SYN_FLAG if is_dropping else 0),  # Test them.
+        (0x45, 0, 4, _TCP_SYN_FLAG),  # Test them.
+        (0x20, 0, 0, _BPF_RANDOM_OFFSET),  # Load a random number.
+        (0x54, 0, 0, 0xFFFF),  # Keep 16 bits.
+        (0x35, 1, 0, round(drop_share * 0x10000)),  # Test whether they reach the threshold.
         (0x06, 0, 0, 0),  # Drop.
         (0x06, 0, 0, 0xFFFFFFFF),  # Accept.
     )
@@ -93,8 +157,8 @@ class CoreLoad(Protocol):
 class AdmissionControl:
     """Makes the kernel drop the excess connections of an overload before they cost a handshake.
 
-    granian has no connection limit: it accepts everything, and then completes handshakes whose stores have left. A
-    short accept queue overflows exactly while granian lags. When the core lags, granian is idle and needs the filter.
+    granian has no connection limit, and prefers new handshakes to the requests of admitted stores, which then hedge.
+    The filter keeps those requests fast. A short accept queue also limits handshakes that lead to no request.
     """
 
     def __init__(
@@ -103,34 +167,42 @@ class AdmissionControl:
         self._socket = listening_socket
         self._core_load = core_load
         self._descriptors_per_connection = descriptors_per_connection
-        self._backlog, self._is_dropping = BACKLOG, False
+        self._backlog, self._drop_share, self._cpu_fraction = BACKLOG, 0.0, 0.0
         self._descriptor_end = 0
         self._update_s, self._cpu_s = time.monotonic(), time.process_time()
         self._core_cpu_s, self._core_cpu_fraction = core_load.read_core_cpu_s(), 0.0
 
     @property
     def is_limiting(self) -> bool:
-        return self._is_dropping or self._backlog != BACKLOG
+        return self._drop_share > 0 or self._backlog != BACKLOG
 
-    def update_limits(self) -> None:
+    def update_limits(self, tls_lag_s: float = 0.0) -> None:
         """Call this periodically while requests arrive or `is_limiting`."""
         now_s, cpu_s, core_cpu_s = time.monotonic(), time.process_time(), self._core_load.read_core_cpu_s()
         elapsed_s = now_s - self._update_s
-        cpu_fraction = (cpu_s - self._cpu_s) / elapsed_s
-        core_excess_s = core_cpu_s - self._core_cpu_s - self._core_cpu_fraction * elapsed_s
-        self._core_cpu_fraction += core_excess_s / max(elapsed_s, CORE_CPU_AVERAGING_S)
+        self._cpu_fraction = _update_cpu_fraction(self._cpu_fraction, cpu_s - self._cpu_s, elapsed_s)
+        cpu_fraction = max(self._cpu_fraction, (cpu_s - self._cpu_s) / elapsed_s)
+        self._core_cpu_fraction = _update_cpu_fraction(
+            self._core_cpu_fraction, core_cpu_s - self._core_cpu_s, elapsed_s
+        )
         self._update_s, self._cpu_s, self._core_cpu_s = now_s, cpu_s, core_cpu_s
         held_count, queued_count = self._core_load.get_held_count(), self._core_load.get_queued_count()
         held_descriptor_count = held_count * self._descriptors_per_connection
         self._descriptor_end = max(self._descriptor_end, held_descriptor_count + SAMPLED_DESCRIPTOR_COUNT)
         descriptor_count = estimate_descriptor_count(self._descriptor_end) if cpu_fraction > BUSY_CPU_FRACTION else 0
         connection_count = descriptor_count // self._descriptors_per_connection - held_count - queued_count
-        backlog, is_dropping = choose_limits(
-            cpu_fraction, connection_count, self._core_cpu_fraction, self._core_load.get_queue_share(), queued_count
+        queue_share = self._core_load.get_queue_share()
+        load = Utilization(
+            cpu_fraction, connection_count, tls_lag_s, self._core_cpu_fraction, queue_share, queued_count
         )
+        backlog, drop_share = choose_limits(load)
         if backlog != self._backlog:
             self._backlog = backlog
             self._socket.listen(backlog)
-        if is_dropping != self._is_dropping and sys.platform == "linux":
-            self._is_dropping = is_dropping
-            set_syn_filter(self._socket, is_dropping=self._is_dropping)
+        if drop_share != self._drop_share and sys.platform == "linux":
+            self._drop_share = drop_share
+            set_syn_filter(self._socket, drop_share)
+
+
+def _update_cpu_fraction(average: float, cpu_s: float, elapsed_s: float) -> float:
+    return average + (cpu_s - average * elapsed_s) / max(elapsed_s, CPU_AVERAGING_S)

@@ -36,6 +36,8 @@ from fedbandit.server.shared_ranges import SharedRanges
 logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT_S = 2.0
+NEXT_ADDRESS_DELAY_S = 0.3
+"""An attempt that takes longer goes on beside one to the next replica, as in RFC 8305."""
 MAX_SILENT_INTERVAL_COUNT = 6
 """Intervals are counted, so that a busy or paused gateway does not leave a replica that works."""
 MAX_STALLED_INTERVAL_COUNT = 15
@@ -138,10 +140,13 @@ class RemoteCoreLink:
     async def run(self) -> None:
         loop = asyncio.get_running_loop()
         outage_timer = loop.call_soon(self._refuse_requests)
-        for address in itertools.cycle(self._addresses):
-            connection = await self._connect(address)
+        addresses = list(self._addresses)
+        while True:
+            connection = await self._connect_any(addresses)
             while connection is not None:
                 outage_timer.cancel()
+                random.shuffle(addresses)  # The workers of a lost replica spread over the others.
+                addresses.sort(key=connection.address.__eq__)
                 connection = await self._use_connection(connection)
                 outage_timer = loop.call_later(MAX_OUTAGE_S, self._refuse_requests)
             await asyncio.sleep((RETRY_DELAY_S if self._is_serving else OUTAGE_RETRY_DELAY_S) * random.random())
@@ -154,6 +159,24 @@ class RemoteCoreLink:
         if self._is_serving:
             return build_text_response(200, "ready: gateway\n")
         return build_text_response(503, "not ready: no replica accepts this gateway; its log has the causes\n")
+
+    async def _connect_any(self, addresses: Sequence[ReplicaAddress]) -> _Connection | None:
+        """Return the first connection that gets a grant, and close the others."""
+        remaining, attempts = deque(addresses), set[asyncio.Task[_Connection | None]]()
+        try:
+            while remaining or attempts:
+                if remaining:
+                    attempts.add(asyncio.create_task(self._connect(remaining.popleft())))
+                timeout_s = NEXT_ADDRESS_DELAY_S if remaining else None
+                done, attempts = await asyncio.wait(attempts, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+                if connections := [connection for task in done if (connection := task.result()) is not None]:
+                    for connection in connections[1:]:
+                        connection.end("another replica was as fast")
+                    return connections[0]
+            return None
+        finally:
+            for task in attempts:
+                task.cancel()
 
     async def _connect(self, address: ReplicaAddress) -> _Connection | None:
         """Return a connection that has a grant."""
