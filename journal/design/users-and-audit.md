@@ -84,13 +84,9 @@ With 120,000 stores, 256 segments and 2,000 offers, one replica and its client o
 
 ## Next
 
-1. Flyers as XLSX. `read_table` takes bytes now, so it needs a reader that yields the same records.
-2. Results: the gain and each rate over time with intervals, the upload of a holdout's totals, and a holdout that keeps
-   the existing system.
-3. Forms for the campaign's dates and for users. Caps appear in the offer form once `describe_offer` has their columns.
-4. Stores: search that ignores case, pages, the phone layout, and why a store is exhausted.
-5. The errors of a flyer still name options such as `--encoding`, and an error in its structure ends the list of errors.
-6. Entries for changes of replicas and certificates, which do not pass through the log. A command that changes a role
+[console-pages.md](console-pages.md) continues with workbooks, the other forms and the pages of the stores.
+
+1. Entries for changes of replicas and certificates, which do not pass through the log. A command that changes a role
    or a token in one step.
-7. An editor can displace old entries with 25,000 changes. Shipping entries to a file beside `settings.backup` would keep
+2. An editor can displace old entries with 25,000 changes. Shipping entries to a file beside `settings.backup` would keep
    them without growing the state.

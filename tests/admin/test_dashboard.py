@@ -172,13 +172,13 @@ def test_refresh_keeps_the_position_and_shows_the_replicas(browser, tmp_path):
     with run_chain(tmp_path / "chain", 3, offers=offers) as chain:
         open_dashboard(browser, chain)
         wait_until(lambda: refresh_page(browser) or read_rows(browser, "campaigns"))  # Its row moves the offers down.
-        browser.find_element(By.NAME, "store_id").send_keys("00")
+        browser.find_element(By.NAME, "search").send_keys("00")
         browser.execute_script("scrollTo(0, 900)")
         wait_for_replica_states(lambda states: sorted(states) == ["follower", "follower", "leader"])
         chain.cluster.kill_replica(2)
         wait_for_replica_states(lambda states: states[2] == "down" and states[chain.cluster.find_leader()] == "leader")
         assert browser.execute_script("return scrollY") == 900
-        assert browser.find_element(By.NAME, "store_id").get_property("value") == "00"
+        assert browser.find_element(By.NAME, "search").get_property("value") == "00"
 
         chain.cluster.kill_replica(1)
         wait_for_replica_states(lambda states: states == ["no quorum", "unknown", "unknown"])

@@ -118,7 +118,7 @@ def test_editor_adds_pauses_resumes_and_retires_an_offer_by_keyboard(chain, wind
     eda.fill_fields(value="1.5", segments="rural", print_cap="5000")
     eda.submit_form("Add")
     assert f"offer a&b added: name {MARKUP}, value 1.5" in eda.read_text("#applied")
-    assert "segment rural\n5,000 prints" in eda.read_text("#catalogue")
+    assert "segment rural\n5,000 prints (0 granted)" in eda.read_text("#catalogue")
     eda.replica_index = 1
     eda.open_page(paths.OFFERS)
     eda.submit_form("Pause a&b")

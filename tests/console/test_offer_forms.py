@@ -176,9 +176,9 @@ def test_caps_are_set_shown_and_removed(chain):
     text = chain.client.get(chain.client.post(paths.OFFER, open_offer(chain) | fields).headers["location"]).text
     assert "print_cap 12000, redemption_cap 1" in text
     text = chain.client.get(f"{paths.OFFERS}?search=capped").text
-    assert "<div>12,000 prints</div><div>1 redemption</div>" in text
+    assert re.findall(r"<div>([^<]*) <span[^>]*>\([\d,]+ granted", text) == ["12,000 prints", "1 redemption"]
     text = chain.client.post(paths.OFFER, open_offer(chain, "capped") | {"print_cap": "0"}).text
-    assert "must be from 1 to" in text and re.findall(r'name="(\w+)"[^>]* aria-invalid', text) == ["print_cap"]
+    assert text.count("must be from 1 to") == 2 and re.findall(r'name="(\w+)"[^>]* aria-invalid', text) == ["print_cap"]
     preview = upload_flyer(chain, write_workbook([["offer_id", "Print cap"], ["capped", Styled(15_000, "#,##0")]]))
     assert "print_cap 12000 -&gt; 15000" in preview.text
     assert chain.client.post(paths.OFFER, open_offer(chain, "capped") | {"print_cap": ""}).status == 303

@@ -185,3 +185,9 @@ def test_recall_counts_the_stores_that_have_it_and_names_the_others(chain):
     assert "Not yet: <bdi>002</bdi>, <bdi>Köln-230" in text and "List these 231 stores" in text
     text = read_stores(chain, "condition=outdated")
     assert "1 of 232 stores" in text and list_store_ids(text)[:2] == ["002", "Köln-230"]
+
+
+def test_results_say_where_a_limited_offer_is_served(chain):
+    chain.run_command("offers", "add", "brie", "--name", "Brie", "--value", "1", "--tags", "deli")
+    text = chain.client.get(schema.DASHBOARD_PATH).text
+    assert re.findall('title="(Only in [^"]*)"', text) == ["Only in stores tagged deli"]

@@ -21,7 +21,7 @@ class Field(NamedTuple):
     has_changed: bool
     """Whether `current_text` differs from what the submitted form showed."""
     is_multiline: bool
-    is_invalid: bool
+    error: str
 
 
 def read_edits(submitted: Mapping[str, str], names: Iterable[str], *, is_new: bool = False) -> dict[str, str]:
@@ -44,8 +44,8 @@ def build_fields(texts: Mapping[str, str], submitted: Mapping[str, str], error: 
         # A browser drops the line breaks from a single-line field, which must not count as an edit.
         current = _normalize_line_breaks(text) if name in MULTILINE_NAMES else " ".join(text.splitlines())
         has_changed = _normalize_line_breaks(submitted.get(f"shown_{name}", current)) != current
-        is_invalid = error.startswith(f"{name} ")
-        fields[name] = Field(name, current, edits.get(name, current), has_changed, name in MULTILINE_NAMES, is_invalid)
+        own_error = error.removeprefix(f"{name} ") if error.startswith(f"{name} ") else ""
+        fields[name] = Field(name, current, edits.get(name, current), has_changed, name in MULTILINE_NAMES, own_error)
     return fields
 
 

@@ -9,6 +9,7 @@ from fedbandit.coordinator.admin.formatting import get_offer_state
 from fedbandit.coordinator.admin.handlers import parse_query
 from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry, convert_entry, select_entries
 from fedbandit.coordinator.audit.trail import AuditTrail
+from fedbandit.coordinator.caps.report import build_caps_report
 from fedbandit.coordinator.console.forms import Form
 from fedbandit.coordinator.console.paging import PageNumber, select_page
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
@@ -54,6 +55,8 @@ async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
         filters={name: text for name in ("search", "state") if (text := getattr(query, name))},
         page=select_page(_select_offers(catalogue, time_s, query), query.page),
         catalogue=catalogue,
+        caps=(caps := build_caps_report(state)),
+        grants={each.offer_id: each for each in caps.offers},
         time_s=time_s,
         state_names=get_args(OfferState),
         entry=shown_entry,

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from datetime import UTC, datetime
 
+from fedbandit.coordinator.caps.report import OfferCaps
 from fedbandit.coordinator.operator_changes.offer_import import describe_offer
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
@@ -51,9 +52,17 @@ def _format_dates(offer: Offer) -> tuple[str, str]:
     return format_date(offer.start_s, offer.local_start_s), format_date(offer.end_s, offer.local_end_s, is_end=True)
 
 
-def list_caps(offer: Offer) -> list[str]:
-    caps = {"print": offer.print_cap, "redemption": offer.redemption_cap}
-    return [f"{cap:,} {noun}{'s' * (cap != 1)}" for noun, cap in caps.items() if cap is not None]
+def list_caps(caps: OfferCaps) -> list[tuple[str, str]]:
+    """Return each cap, and how much of it the stores have been granted."""
+    counts = {
+        "print": (caps.print_cap, caps.granted_print_count),
+        "redemption": (caps.redemption_cap, caps.granted_redemption_count),
+    }
+    return [
+        (f"{cap:,} {noun}{'s' * (cap != 1)}", f"{granted_count:,} granted")
+        for noun, (cap, granted_count) in counts.items()
+        if cap is not None
+    ]
 
 
 def describe_scope(offer: Offer) -> str:

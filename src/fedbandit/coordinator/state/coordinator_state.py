@@ -396,7 +396,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             return False
         if (tag := self.get_catalogue_tag(account.store_id)) is None:
             return contact.catalogue_revision == self.catalogue_revision
-        return tag == self.get_store_catalogue(account).tag
+        return tag != b"" and tag == self.get_store_catalogue(account).tag  # An empty tag needs no encoding.
 
     def raise_cluster_version(self, version: int) -> None:
         """Stop a replica that could not read the records that follow."""
