@@ -3,6 +3,8 @@
 The noise of the stores and the aggregators is added here, as seeded discrete Laplace draws.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IntArray
@@ -91,6 +93,12 @@ class CoordinatorModel:
             self.estimate = estimate
             self.view_number += 1
             self.view_bytes = VIEW_OVERHEAD_BYTES + len(encode_model(estimate.models[0]))
+
+    def confirm_models(self, now_s: float, min_age_s: float) -> None:
+        """Date models of at least `min_age_s` to `now_s`, as an estimate that changes nothing else would."""
+        if self.estimate is not None and now_s - self.estimate.models[0].prior.time_s >= min_age_s:
+            models = [replace(each, prior=replace(each.prior, time_s=now_s)) for each in self.estimate.models]
+            self.estimate, self.view_number = replace(self.estimate, models=models), self.view_number + 1
 
     def _append_rows(self, rows: EvidenceTable) -> None:
         """The table is a view of a buffer, which is replaced, without its oldest rows, when it is full."""

@@ -11,8 +11,8 @@ from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.learning.store.downloads import DOWNLOAD_BURST, MAX_DOWNLOADS_PER_DAY
 from fedbandit.learning.store.sharing import MAX_KEYLESS_SPAN_S, SharingPolicy, may_start_plan, split_cost
 from fedbandit.learning.view.demand import FIRST_LEVEL_INDEX, get_slot_levels
-from fedbandit.learning.view.model import MIN_DOWNLOAD_INTERVAL_S, SegmentModel
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S, SegmentModel
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import CoordinatorModel
 from fedbandit.simulation.customers import CustomerPools
@@ -27,6 +27,8 @@ REQUEST_ROUND_TRIPS = 3
 RETRY_DELAY_S = 2.0
 ESTIMATOR_LATENCY_S = 1.5
 ESTIMATE_INTERVAL_SHARE = 0.15
+SLOW_ESTIMATE_INTERVAL_SHARE = 0.06
+"""Of the time from a demand to its evidence. The second applies once that gives more than an hour."""
 
 
 class FederatedLearner(Learner):
@@ -146,7 +148,12 @@ class FederatedLearner(Learner):
             if coordinator.estimate is not None:
                 request = coordinator.estimate.request
                 interval_s = min(ESTIMATE_INTERVAL_SHARE * request.response_s, 3 * self._get_download_interval_s() - 15)
+                offer_age_s = now_s - self._campaign.offer_start_s[step.active].max(initial=0.0)
+                slow_interval_s = SLOW_ESTIMATE_INTERVAL_SHARE * min(request.response_s, 2 * offer_age_s)
+                interval_s = slow_interval_s if slow_interval_s > HOUR_S else interval_s
                 self._next_estimate_s = now_s + self._settings.step_scale * interval_s
+        elif step.decision_count.any() and step.online.any():
+            coordinator.confirm_models(now_s, 3 * MAX_DOWNLOAD_INTERVAL_S - 15)
 
     def _get_download_interval_s(self) -> float:
         """Stores hold their downloads until the first model with evidence, which frequent polls stand for."""
