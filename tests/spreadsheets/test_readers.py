@@ -459,3 +459,10 @@ def test_argument_whose_comma_may_be_a_decimal_mark_is_refused(value):
 def test_min_delay_is_a_duration_and_0_if_empty(read_text):
     offers = read_text("id,name,value,min_delay\na,n,1,12h\nb,n,1,")
     assert [offer.min_delay_s for offer in offers] == [43_200, 0]
+
+
+def test_category_and_brand_are_optional_texts(read_text):
+    offers = read_text("id,name,value,Category,Brand\na,n,1,Hot drinks,007\nb,n,1,,")
+    assert [(offer.category, offer.brand) for offer in offers] == [("Hot drinks", "007"), ("", "")]
+    with pytest.raises(InputError, match=r"brand.*201 characters"):
+        read_text(f"id,name,value,brand\na,n,1,{'x' * 201}")

@@ -63,6 +63,9 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     print_cap: Cap | None = None
     redemption_cap: Cap | None = None
     """Chain-wide totals for this `offer_id`. A store serves the offer only within its quota of each."""
+    category: Name = ""
+    brand: Name = ""
+    """The chain expects similar rates of offers that share a label, whatever its case. Empty for none."""
 
     def __post_init__(self) -> None:
         if self.end_s is not None and self.end_s <= self.start_s:

@@ -38,9 +38,21 @@ def draw_noise(costs: FloatArray, rng: np.random.Generator) -> IntArray:
 def build_catalogue(campaign: Campaign, settings: Settings) -> Catalogue:
     """Offer numbers are the workload's offer indexes."""
     columns = zip(campaign.offer_value, np.maximum(campaign.offer_start_s, 0), campaign.offer_end_s, strict=True)
+    labels = np.full((2, campaign.offer_count), "")
+    if campaign.attributes is not None:
+        labels = np.array([campaign.attributes.offer_category, campaign.attributes.offer_brand], str)
     offers = (
         Offer(
-            str(number), number, "", value, start_s, end_s, settings.outcome_window_s, min_delay_s=settings.min_delay_s
+            str(number),
+            number,
+            "",
+            value,
+            start_s,
+            end_s,
+            settings.outcome_window_s,
+            min_delay_s=settings.min_delay_s,
+            category=str(labels[0, number]),
+            brand=str(labels[1, number]),
         )
         for number, (value, start_s, end_s) in enumerate(columns)
         if start_s < end_s

@@ -52,8 +52,8 @@ def check_offers(csv_path: Path, json_path: Path | None, csv_options: CsvOptions
     """Show how a CSV or XLSX file is read. Needs no cluster.
 
     Columns: offer_id, name, value, and optionally start, end, outcome_window_s, min_delay_s, max_view_age_s,
-    segments, tags, store_ids, prior_rate, print_cap, redemption_cap and payload. An end date without a time includes
-    that whole day. A date such as "2027-03-01 local" is in each store's time zone.
+    segments, tags, store_ids, prior_rate, category, brand, print_cap, redemption_cap and payload. An end date without
+    a time includes that whole day. A date such as "2027-03-01 local" is in each store's time zone.
     """
     _report_offers([describe_offer(offer) for offer in read_offers(csv_path, csv_options)], json_path)
 

@@ -30,6 +30,8 @@ def describe_offer(offer: Offer) -> dict[str, object]:
         "max_view_age_s": offer.max_view_age_s,
         "segments": format_identifiers(offer.segments) or None,
         "prior_rate": offer.prior_rate,
+        "category": offer.category or None,
+        "brand": offer.brand or None,
         "tags": format_identifiers(offer.tags) or None,
         "store_ids": format_identifiers(offer.store_ids) or None,
         "print_cap": offer.print_cap,

@@ -9,6 +9,7 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray
 from fedbandit.learning.estimation import smoother
+from fedbandit.learning.estimation.offer_groups import predict_from_groups
 from fedbandit.learning.estimation.smoother import Steps, filter_backward, linearize_counts, smooth_forward
 from fedbandit.learning.view.prior import MAX_TIME_BIN_COUNT
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -27,12 +28,16 @@ class Counts(NamedTuple):
 
 
 class OfferPrior(NamedTuple):
-    """Before any evidence, by offer: the log rate, the centred log value, and when the offer starts and ends."""
+    """Before any evidence, by offer: the log rate, the centred log value, and when the offer starts and ends.
+
+    `groups` has a row of categories and one of brands.
+    """
 
     log_rate: FloatArray
     log_value: FloatArray
     start_s: FloatArray
     end_s: FloatArray
+    groups: IndexArray
 
 
 @dataclass(frozen=True, slots=True)
@@ -148,7 +153,10 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
         later = filter_backward(precision, score, dynamics.drift_per_day * offer_days + sum(steps[:2]))
         weight = _weigh_typical_offers(offer[0] - prior.log_rate, later[0][0])
         mean, variance = _fit_offer_prior(later[0][0], later[1][0], prior, dynamics.offer_variance, weight)
-        offer_variance = variance + (1 - weight) * np.log(_MIN_TYPICAL_RATIO) ** 2
+        shift, offer_variance = predict_from_groups(
+            weight * later[0][0], weight * (later[1][0] - later[0][0] * mean), prior.groups, variance
+        )
+        mean, offer_variance = mean + shift, offer_variance + (1 - weight) * np.log(_MIN_TYPICAL_RATIO) ** 2
         drift, odds = dynamics.drift_per_day * offer_days, dynamics.jump_hazard_per_day * offer_days
         steps = smoother.infer_steps(
             precision, score, drift, odds, constants.SHOCK_HAZARD_PER_DAY * days, steps, mean, offer_variance

@@ -1,5 +1,6 @@
 """The offers in the model, and the evidence table's rows for them as columns."""
 
+import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -7,18 +8,22 @@ import numpy as np
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
+from fedbandit.learning.estimation.offer_groups import number_labels
 from fedbandit.learning.estimation.paths import OfferPrior
 from fedbandit.learning.estimation.trust import TimeClaims, compute_trust, find_time_claims
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.demand import MAX_RUN_LENGTH, get_slot_levels
 from fedbandit.learning.view.prior import center_log_values, get_initial_log_rates
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
-from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.limits import MIN_OFFER_VALUE
 
 MIN_TRUST = 1e-3
 MAX_CONTEXT_OFFER_COUNT = 90
+MAX_BRAND_OFFER_COUNT = 300
+BRAND_HISTORY_LENGTH = 2
+"""Besides the context, this many ended offers of each current brand stay in the fit, up to that total."""
 UPCOMING_S = DAY_S
 """Offers that start within this time are in the model already, for the stores that are offline then."""
 
@@ -72,7 +77,8 @@ class Rows(NamedTuple):
 def _find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> IntArray:
     """Return the numbers of the ended offers that stay in the fit: those with the latest seals.
 
-    They carry the delays, the spreads and the common level into each new set of offers.
+    They carry the delays, the spreads and the common level into each new set of offers, and their rates into
+    the new offers of their brands.
     """
     numbers = np.array([each.number for each in catalogue.offers if (each.end_s or np.inf) <= now_s], np.int64)
     if not len(numbers):
@@ -82,17 +88,27 @@ def _find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: floa
     seal_days = np.minimum(table["time_s"] + np.maximum(table["wait_s"], 0.0), now_s) // DAY_S
     np.maximum.at(seal_s, np.minimum(table["offer_number"], len(seal_s) - 1), seal_days)
     numbers = numbers[np.isfinite(seal_s[numbers])]
-    return numbers[np.lexsort((numbers, seal_s[numbers]))[-MAX_CONTEXT_OFFER_COUNT:]]
+    numbers = numbers[np.lexsort((numbers, seal_s[numbers]))[::-1]]
+    brands = {each.number: each.brand.casefold() for each in catalogue.offers if each.brand}
+    counts = {
+        brands[each.number]: itertools.count() for each in catalogue.offers if each.brand and _is_current(each, now_s)
+    }
+    history = [
+        number
+        for number in numbers.tolist()
+        if (brand := brands.get(number)) in counts and next(counts[brand]) < BRAND_HISTORY_LENGTH
+    ]
+    return np.union1d(numbers[:MAX_CONTEXT_OFFER_COUNT], np.array(history[:MAX_BRAND_OFFER_COUNT], np.int64))
+
+
+def _is_current(offer: Offer, now_s: float) -> bool:
+    return offer.start_s < now_s + UPCOMING_S and (offer.end_s or np.inf) > now_s
 
 
 def select_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> Offers:
     context = set(_find_context_offers(table, catalogue, now_s).tolist())
     offers = sorted(
-        (
-            each
-            for each in catalogue.offers
-            if (each.start_s < now_s + UPCOMING_S and (each.end_s or np.inf) > now_s) or each.number in context
-        ),
+        (each for each in catalogue.offers if _is_current(each, now_s) or each.number in context),
         key=lambda offer: offer.number,
     )
     windows_s = np.array([offer.outcome_window_s for offer in offers], float)
@@ -100,6 +116,7 @@ def select_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> O
     values = np.maximum([offer.value for offer in offers], MIN_OFFER_VALUE)
     prior_rates = np.array([offer.prior_rate for offer in offers], float)
     starts_s = np.array([max(offer.start_s, catalogue.campaign_start_s) for offer in offers])
+    groups = np.array([number_labels([getattr(offer, name) for offer in offers]) for name in ("category", "brand")])
     return Offers(
         np.array([offer.number for offer in offers], np.int64),
         values,
@@ -107,7 +124,7 @@ def select_offers(table: EvidenceTable, catalogue: Catalogue, now_s: float) -> O
         np.array([offer.is_paused for offer in offers], float),
         np.maximum(windows_s, 1.0),
         delay.get_window_classes(windows_s),
-        OfferPrior(get_initial_log_rates(values, prior_rates), center_log_values(values), starts_s, ends_s),
+        OfferPrior(get_initial_log_rates(values, prior_rates), center_log_values(values), starts_s, ends_s, groups),
     )
 
 
