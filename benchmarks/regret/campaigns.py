@@ -70,6 +70,9 @@ def generate_campaign(seed: int, store_count: int | None = None) -> Workload:
 
     log_rates = np.log(_draw_log_uniform(rng, 0.01, 0.03)) + _draw_effects(rng, attributes, rng.uniform(0.4, 0.7))
     log_rates += rng.uniform(-0.9, 0.0) * log_values + rng.uniform(0.0, 0.4) * np.log(discounts / discounts.mean())
+    if seed % 4 != 1:  # Otherwise an offer's mean rate does not rise with the share of the customers who match it.
+        mean_lifts = np.log(np.exp(log_multipliers).mean(axis=0))
+        log_rates += mean_lifts - mean_lifts.mean()
     segment_effects = _draw_effects(rng, attributes, rng.uniform(0.05, 0.2), base.segment_count)
     loadings = _draw_effects(rng, attributes, rng.uniform(0.0, 0.12), STORE_FACTOR_COUNT)
     # Each week, an offer's rate falls with its age and drifts.

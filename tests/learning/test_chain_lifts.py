@@ -4,8 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from fedbandit.learning.demand.revenue import summarize_revenue
+from fedbandit.learning.estimation.match_levels import fit_levels
+from fedbandit.learning.estimation.rows import prepare_table, select_offers
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.store.sharing import split_cost
 from fedbandit.learning.view import demand as lottery
@@ -14,7 +17,7 @@ from fedbandit.learning.view.model import decode_model, encode_model
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.coordinator_model import draw_noise
-from tests.learning.samples import BUDGET, SLOT_EXPONENT, START_S, describe_chain, draw_evidence
+from tests.learning.samples import BUDGET, SLOT_EXPONENT, START_S, create_catalogue, describe_chain, draw_evidence
 
 STORE_COUNT, RUN_LENGTH = 400, 400
 RATES = np.array([0.06, 0.05, 0.05, 0.04])
@@ -116,3 +119,40 @@ def test_false_counts_of_a_rare_level_add_nothing_to_what_false_sums_do():
         rows[name][is_faulty] = value
         shifts.append(np.log(compute_lifts(estimate_model(rows)) / honest)[-1].mean())
     assert 0.02 < shifts[1] < 1.1 * shifts[0]
+
+
+def test_noise_does_not_raise_the_lift_of_a_level_with_sparse_cells():
+    """No customer with the level redeems. Each of 300 cells has four rows, so half of the cells are negative."""
+    rng, chain = np.random.default_rng(0), describe_chain(1200, 300, START_S + HOUR_S, outcome_window_s=30.0)
+    rows = draw_evidence(chain, np.zeros((1200, 1)), START_S, rng, wait_s=60.0)
+    rows["slot_id"] = lottery.get_slot_ids(chain.store_keys, START_S, SLOT_EXPONENT, FIRST_LEVEL_INDEX)
+    draws = lottery.draw_offer_numbers(chain.store_keys[:, None], rows["slot_id"][:, None], np.arange(300))
+    rows["offer_number"] = draws.argmin(axis=1)
+    prepared = prepare_table(rows, select_offers(rows, chain.catalogue, chain.now_s), chain, None, names_levels=True)
+    levels = fit_levels(prepared.rows, np.full(len(prepared.rows.trust), 0.002), np.full(300, 0.04), np.zeros(300))
+    assert levels.redeemed[0].sum() < 0.15 * levels.expected[0].sum()
+
+
+def test_new_offers_inherit_the_shared_lifts_of_ended_ones():
+    ended = [structs.replace(offer, end_s=CHAIN.now_s) for offer in CHAIN.catalogue.offers]
+    catalogue = structs.replace(CHAIN.catalogue, offers=(*ended, *create_catalogue(104).offers[4:]))
+    lifts = np.array([[0.3], [1.4], [4.0]]).repeat(len(RATES), axis=1)
+    model = estimate_model(draw_level_rows(lifts), chain=replace(CHAIN, catalogue=catalogue))
+    assert compute_lifts(model) == pytest.approx(lifts[:, :1].repeat(100, axis=1), rel=0.15)
+    assert model.prior.level_counts.max() < 0.51
+
+
+def test_large_chain_asks_for_the_shared_lifts_although_no_single_offer_is_worth_it():
+    """Its 300 offers last a week and are redeemed after days, at stores with 300 checkouts a day."""
+    chain = describe_chain(12_000, 300, START_S + HOUR_S, outcome_window_s=28 * DAY_S, end_s=START_S + 7 * DAY_S)
+    chain, tables = replace(chain, catalogue=Catalogue(chain.catalogue.offers, START_S, START_S + 28 * DAY_S)), []
+    for index in (0, FIRST_LEVEL_INDEX):
+        rows = draw_evidence(chain, np.zeros((12_000, 1)), START_S, np.random.default_rng(index), 10, 60.0)
+        rows["slot_id"] = lottery.get_slot_ids(chain.store_keys, START_S, SLOT_EXPONENT, index)
+        rows["checkouts_per_day"] = 300
+        rows = rows[lottery.draw_panel_numbers(chain.store_keys, rows["slot_id"]) < 0.003]
+        keys = chain.store_keys[rows["store_index"], None]
+        rows["offer_number"] = lottery.draw_offer_numbers(keys, rows["slot_id"][:, None], np.arange(300)).argmin(axis=1)
+        tables.append(rows)
+    demands = estimate_models(np.concatenate(tables), chain, None).models[0].demands[FIRST_LEVEL_INDEX:]
+    assert len(demands) >= 4 and all(each.panel_probability * 12_000 > 100 for each in demands[1:4])

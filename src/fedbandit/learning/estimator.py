@@ -100,7 +100,8 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     # Where one offer has a real niche, others are likely to have one that the chain has not found.
     outliers = np.maximum(outliers, structure.niche_weight * outliers.mean())
     delays = fit_view_delays(fit.delays, fit.offers.window_s)
-    level_counts = fit.levels.list_counts() if fit.levels else np.zeros((2, MATCH_LEVEL_COUNT, len(outliers)))
+    has_ended = fit.offers.end_s <= now_s
+    level_counts = fit.levels.list_counts(has_ended) if fit.levels else np.zeros((2, MATCH_LEVEL_COUNT, len(outliers)))
     return [
         Prior(
             time_s=now_s,

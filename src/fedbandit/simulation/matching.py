@@ -72,11 +72,12 @@ class PopulationLifts:
         self, stores: IntArray, evidence: Table, refresh: Refresh, priors: StorePriors, slots: IntArray
     ) -> None:
         cells, ended_forms = self.state.cells.take(stores, axis=1), self.state.ended_forms.take(stores, axis=1)
-        state = MatchState(cells, ended_forms, np.ones((layout.TOTAL_ROW_COUNT, len(stores))))
+        state = MatchState(cells, ended_forms, self.state.totals.take(stores, axis=1))
+        state.totals[: layout.SLOPE_PRECISION] = 1.0
         self._factors[stores] = refresh_lifts(
             state, evidence, refresh, priors, slots, self._initial_lifts, parameters.MATCHING
         )
-        self.state.cells[:, stores], self.state.ended_forms[:, stores] = cells, ended_forms
+        self.state.cells[:, stores], self.state.ended_forms[:, stores], self.state.totals[:, stores] = state
 
     def take_redeemed_levels(self, stores: IntArray, columns: IntArray) -> IntArray:
         """Return the level of each of the step's late redemptions, in the order of these distinct cells."""

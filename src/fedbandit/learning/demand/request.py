@@ -28,6 +28,8 @@ from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MIN_PERIOD_LIMI
 LAUNCH_DOWNLOAD_INTERVAL_S = 60.0
 """Before any evidence the model does not change, and stores that hold their download get the first one that does."""
 MIN_TRUSTED_ROWS = 1.5
+SERVED_LIFT_Z_SCORE = 2.0
+"""Of the log lift at which a private decision shows an offer. It counts as far as reports arrive within a day."""
 _STOCK_INFORMATION = (3 / MIN_RESOLVED_SHARE) ** 2
 """The precision of an eligible share that tells the lowest resolved one from 0."""
 _PRICES = np.append(0.0, np.geomspace(0.02, 200, 40))
@@ -65,6 +67,9 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
 
     offer_age_s = np.minimum(supply.age_s, np.abs(now_s - offers.prior.start_s))
     redemptions_per_s = supply.checkouts_per_s * supply.compute_mean(yields.rate)
+    if fit.levels:  # A store serves each offer to the customers who match it, and so learns its rate sooner.
+        z_score = SERVED_LIFT_Z_SCORE * supply.compute_mean(fit.delays.predict_shares(np.array(DAY_S)))
+        redemptions_per_s *= float(np.exp(z_score * np.sqrt(fit.levels.customer_variance)))
     stakes = value.compute_stakes(fit, summary, offer_age_s, supply.remaining_s, redemptions_per_s)
     run_s = supply.compute_mean(yields.compute_efficient_length(np.ones(1))) / supply.checkouts_per_s
     change_s = max(offer_age_s[offers.end_s > now_s].min(), min(run_s / constants.RUN_LENGTH_RATIO, supply.age_s))

@@ -43,6 +43,7 @@ class StorePriors(NamedTuple):
 
     rate: Table
     variance: Table
+    mean_variance: Table
     pending_variance: Table
     zero_probability: Table
     outlier_probability: Table
@@ -79,6 +80,7 @@ class StorePriors(NamedTuple):
         tables = (
             rate,
             prior.store_variance + prior.mean_variance,
+            prior.mean_variance,
             np.minimum(prior.pending_variance, prior.mean_variance),
             prior.zero_probability,
             prior.outlier_probability,

@@ -42,11 +42,13 @@ class Lifts(NamedTuple):
     """
     Attributes:
         log_lifts: The posterior means, up to a constant for each offer.
+        shared_log_lifts: Their part that all offers share.
         departure_variance: By store, the posterior mean of the hypotheses' variances.
         shared_variance: By store and level, of the shared lift over that of the mean redemption.
     """
 
     log_lifts: Table
+    shared_log_lifts: Table
     departure_variance: Table
     shared_variance: Table
 
@@ -116,6 +118,7 @@ class Likelihood:
         shared_variance = (contrasts @ covariance[..., :-1, :-1] * contrasts).sum(axis=-1, keepdims=True)
         return Lifts(
             np.clip(log_lifts, -_MAX_LOG_LIFT, _MAX_LOG_LIFT),
+            np.clip((probabilities * shared).sum(axis=0), -_MAX_LOG_LIFT, _MAX_LOG_LIFT),
             (probabilities * self._variances).sum(axis=0),
             (probabilities * shared_variance.astype(dtype)).sum(axis=0),
         )

@@ -9,6 +9,7 @@ from fedbandit.learning.store import state as offer_layout
 from fedbandit.learning.store.likelihood import TINY, compute_log_marginal, compute_odds, sum_offers
 from fedbandit.learning.store.matching import state as layout
 from fedbandit.learning.store.matching.fit import Counts, Lifts, Likelihood, sum_levels
+from fedbandit.learning.store.matching.means import infer_mean_factors
 from fedbandit.learning.store.matching.parameters import MatchParameters
 from fedbandit.learning.store.matching.state import MatchState
 from fedbandit.learning.store.posterior import Refresh
@@ -64,11 +65,14 @@ def refresh_lifts(
     loadings = priors.loadings[slots, : priors.factor_count[slots].max()]
     view_variance = priors.variance[slots] + (loadings[:, 1:] ** 2).sum(axis=1) + parameters.drift_variance
     common_variance = loadings[:, 0, 0] ** 2 + parameters.drift_variance
-    cells[layout.VIEW_RATE], cells[layout.VIEW_VARIANCE] = priors.rate[slots, None], view_variance[:, None]
-    counts = _collect_counts(cells)
+    view_rates = cells[layout.VIEW_RATE] = priors.rate[slots, None]
+    own_counts = _collect_counts(cells)
+    old_means = sum_levels(own_counts.shares * old_lifts)
+    counts = own_counts._replace(expected=own_counts.expected * old_means, lifts=old_lifts / old_means)
+    cells[layout.VIEW_RATE], cells[layout.VIEW_VARIANCE] = view_rates * old_means, view_variance[:, None]
     # The chain's counts show the lifts, and the store's own posterior gives their common factor.
     chain_counts = priors.level_counts[slots, :, : cells.shape[2]].swapaxes(0, 1)
-    trust = _compute_chain_trust(counts, chain_counts, view_variance[:, None], common_variance, parameters)
+    trust = _compute_chain_trust(own_counts, chain_counts, view_variance[:, None], common_variance, parameters)
     chain_redeemed, chain_expected = chain_counts * trust
     chain_count = chain_expected / refresh.rates[:, None]
     counts = counts._replace(
@@ -77,7 +81,12 @@ def refresh_lifts(
     likelihood = Likelihood(counts, view_variance[:, None], parameters)
     posterior = likelihood.infer_lifts(initial_lifts + state.ended_forms, common_variance)
     lifts = np.exp(posterior.log_lifts)
-    lifts /= sum_levels(counts.shares * lifts)
+    matched_count, checkout_count = state.totals[: layout.SLOPE_PRECISION, :, None]
+    matched_shares = matched_count / (np.maximum(checkout_count, matched_count) + TINY)
+    view = np.log(view_rates), priors.mean_variance[slots, None]
+    means = infer_mean_factors(own_counts, chain_counts * trust, posterior, view, state.totals, parameters)
+    means **= matched_shares[..., None]  # A call without levels has the lift 1.
+    lifts *= means / sum_levels(counts.shares * lifts)
 
     # Earlier decisions count with the new lifts too.
     exposure, change = evidence[offer_layout.get_cohort_rows(offer_layout.EXPOSURE)], lifts - old_lifts
@@ -94,8 +103,6 @@ def refresh_lifts(
     # The more the lifts differ, the fewer checkouts can use what is learned about one offer.
     log_lifts = posterior.log_lifts - sum_levels(counts.shares * posterior.log_lifts)
     spread = (counts.shares * log_lifts**2).sum(axis=1).mean(axis=1, keepdims=True)
-    matched_count, checkout_count = state.totals[..., None]
-    matched_shares = matched_count / (np.maximum(checkout_count, matched_count) + TINY)
     horizon_shares = 1.0 - matched_shares + matched_shares / (1.0 + parameters.horizon_discount * spread)
     table[[offer_layout.HORIZON, offer_layout.RISE_ODDS]] *= horizon_shares
 

@@ -21,7 +21,9 @@ CELL_ROW_COUNT = 7
 # Rows of `MatchState.totals`.
 MATCHED_COUNT = 0  # Decisions with levels, exponentially weighted.
 CHECKOUT_COUNT = 1
-TOTAL_ROW_COUNT = 2
+SLOPE_PRECISION = 2  # With SLOPE_SCORE, the evidence on the slope of `means`.
+SLOPE_SCORE = 3
+TOTAL_ROW_COUNT = 4
 
 FULL_SAMPLE_COUNT = 1000
 SAMPLE_INTERVAL = 32
