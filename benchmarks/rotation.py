@@ -7,15 +7,18 @@ Half of the offers are new each week. The replicas' clocks run fast enough for a
 
 import asyncio
 import contextlib
+import http.client
 import itertools
 import multiprocessing
 import os
+import subprocess
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from multiprocessing.sharedctypes import SynchronizedArray
 from multiprocessing.synchronize import Event
 from pathlib import Path
+from subprocess import DEVNULL
 from urllib.parse import urlsplit
 
 import click
@@ -29,9 +32,16 @@ from benchmarks.storm.exchanges import COUNT_COST, SUM_COST
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from fedbandit.cli.output import json_option, write_json
+from fedbandit.client.http.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.tokens import derive_token
-from fedbandit.coordinator.operator_changes.changes import SetBudgets, UpdateOffers, UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import (
+    Enrolment,
+    SetBudgets,
+    UpdateOffers,
+    UpsertOffers,
+    UpsertStores,
+)
 from fedbandit.learning.view import demand as lottery
 from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Offer
@@ -39,9 +49,10 @@ from fedbandit.protocol.clock import DAY_S, Clock
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
+from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.protocol.view import KnownSections
 from fedbandit.server.http import hash_token
-from fedbandit.server.local_cluster import LocalCluster
+from fedbandit.server.local_cluster import FEDBANDIT_COMMAND, LocalCluster
 
 REPLICA_COUNT = 3
 ROW_COUNT = 8
@@ -63,6 +74,10 @@ REPORT_PATHS = (
     schema.BACKUP_PATH,
 )
 STANDING_OFFER = Offer("standing")
+TAG = "tag"
+TAGGED_STORE = Enrolment("store-0000000", "segment-0", None, None)
+AFTEREFFECT_S = 1.0
+"""A gap counts for an operation until this long after it, as for the estimator's run that follows a change."""
 
 
 def list_offers(week: int, offer_count: int) -> list[Offer]:
@@ -144,20 +159,48 @@ async def probe_replicas(configs: Sequence[StoreConfig], values: SynchronizedArr
     await asyncio.gather(*itertools.starmap(probe_replica, enumerate(configs)))
 
 
-def run_reports(admin: AdminClient, offer_id: str, probe_values: SynchronizedArray) -> dict[str, tuple[float, float]]:
+def download_plain_export(admin: AdminClient) -> None:
+    """Like a client that does not accept gzip."""
+    context, headers = (
+        create_tls_context(admin.config.ca_certificate),
+        {"authorization": f"Bearer {admin.config.token}"},
+    )
+    connection = http.client.HTTPSConnection(urlsplit(admin.config.replica_urls[0]).netloc, context=context)
+    with contextlib.closing(connection):
+        connection.request("GET", schema.STORES_PATH, None, headers)
+        response = connection.getresponse()
+        if response.status != 200 or not response.read().endswith(b"]"):
+            raise click.ClickException(f"the export is incomplete, or has status {response.status}")
+
+
+def run_reports(
+    admin: AdminClient, admin_path: Path, offer_id: str, probe_values: SynchronizedArray
+) -> dict[str, tuple[float, float]]:
     """Return the duration and the longest gap of each operation."""
+
+    def tag_store() -> None:
+        profiles = {TAGGED_STORE.store_id: StoreProfile(tags=(TAG, os.urandom(4).hex()))}
+        admin.submit_change(UpsertStores((TAGGED_STORE,), profiles))
+
     token = derive_token(hash_token(admin.config.token), "metrics")
     scraper = AdminClient(msgspec.structs.replace(admin.config, token=token))
+    pause_command = *FEDBANDIT_COMMAND, "offers", "pause", offer_id, "--config", admin_path
     operations = {path: lambda path=path: admin.send_request(path) for path in REPORT_PATHS} | {
         schema.METRICS_PATH: lambda: scraper.send_request(schema.METRICS_PATH),
-        "pause": lambda: admin.submit_change(UpdateOffers((offer_id,), is_paused=True)),
+        "stores without gzip": lambda: download_plain_export(admin),
+        "tag a store": tag_store,
+        "tag an offer": lambda: admin.submit_change(UpsertOffers((Offer("tagged", tags=(TAG,)),))),
+        "tag the store again": tag_store,
+        "pause": lambda: admin.submit_change(UpdateOffers((STANDING_OFFER.offer_id,), is_paused=True)),
+        "offers pause, which copies the settings": lambda: subprocess.run(pause_command, check=True, stdout=DEVNULL),
+        "offers pause": lambda: subprocess.run(pause_command, check=True, stdout=DEVNULL),
     }
     results = {}
     for name, operation in operations.items():
         start_s, probe_values[0] = time.monotonic(), 0.0
         operation()
         duration_s = time.monotonic() - start_s
-        time.sleep(0.2)
+        time.sleep(AFTEREFFECT_S)
         results[name] = round(duration_s, 2), round(probe_values[0], 2)
     return results
 
@@ -202,9 +245,9 @@ def main(
         values, is_stopped = context.Array("d", 2), context.Event()
         prober = context.Process(target=lambda: uvloop.run(probe_replicas(probes, values, is_stopped)), daemon=True)
         prober.start()
-        rss_mib, gaps_s = [], []
+        rss_mib, gaps_s, week_gaps_s = [], [], []
         for week in range(week_count):
-            start_s = time.monotonic()
+            start_s, values[0] = time.monotonic(), 0.0
             admin.submit_change(UpsertOffers((STANDING_OFFER, *list_offers(week, offer_count)), retires_others=True))
             offers, late_offers = admin.get_catalogue().offers, list_offers(max(0, week - LATE_WEEK_COUNT), offer_count)
             exchanges = (
@@ -213,9 +256,10 @@ def main(
             )
             uvloop.run(upload_increments(stores[0], exchanges))
             time.sleep(max(0.0, start_s + week_duration_s - time.monotonic()))
+            week_gaps_s.append(round(values[0], 2))
             rss_mib.append(round(psutil.Process(cluster.get_pid(cluster.find_leader())).memory_info().rss / 2**20))
             if week % 26 == 25 or week == week_count - 1:
-                results = run_reports(admin, offers[-1].offer_id, values)
+                results = run_reports(admin, deployment.admin_config_path, offers[-1].offer_id, values)
                 gaps_s += [gap_s for _, gap_s in results.values()]
                 click.echo(f"Week {week + 1}: the leader's core has {rss_mib[-1]} MiB. Seconds and gaps: {results}")
         is_stopped.set()
@@ -223,7 +267,8 @@ def main(
         row_count = sum(row.increment_count for row in admin.get_totals().totals)
         if row_count != (expected_count := week_count * len(stores) * ROW_COUNT + int(values[1])):
             raise click.ClickException(f"the totals have {row_count} rows, expected {expected_count}")
-    write_json(json_path, {"core_rss_mib": rss_mib, "longest_gap_s": max(gaps_s)})
+    write_json(json_path, {"core_rss_mib": rss_mib, "longest_gap_s": max(gaps_s), "week_gaps_s": week_gaps_s})
+    click.echo(f"Longest gap by week, with its import, uploads and snapshots: {week_gaps_s}")
     click.echo(f"Exact totals. Longest gap: {max(gaps_s)} s. MiB by week: {rss_mib}")
 
 

@@ -17,7 +17,7 @@ from fedbandit.coordinator.serving.block_messages import ReplyBlock, RequestBloc
 from fedbandit.coordinator.serving.block_server import BlockRound
 from fedbandit.coordinator.serving.held_downloads import issue_ticket
 from fedbandit.coordinator.serving.witnesses import build_witness, find_rollback
-from fedbandit.coordinator.state import evidence
+from fedbandit.coordinator.state import account_table, evidence
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.commands import (
     ApplyChange,
@@ -50,6 +50,13 @@ STORE_IDS = ["a", "b", "c", "d", "e", "f"]
 OFFER_IDS = [offer.offer_id for offer in CATALOGUE.offers]
 RENEWAL_MS = 3_000_000
 INDEX_BYTES = 4
+
+
+@pytest.fixture(autouse=True, scope="module")
+def keep_rows_in_copies():
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(account_table, "MAX_CONVERTED_COPY_COUNT", 0)
+        yield
 
 
 def transmit(message, message_type):

@@ -12,6 +12,7 @@ from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT, WHOLE_CATALOG
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import Hold
 from fedbandit.protocol.view import KnownSections
+from fedbandit.replication import pacing
 from fedbandit.server.hold_messages import HoldQuery, HoldReport, HoldTicket
 from fedbandit.server.http import hash_token
 from tests.client.harness import TOKEN, Coordinator, ManualClock
@@ -67,7 +68,7 @@ def record_calls(monkeypatch, name):
 
 @pytest.mark.parametrize("is_during_read", [False, True])
 def test_other_work_runs_between_the_patches_of_a_recall(coordinator, monkeypatch, is_during_read):
-    monkeypatch.setattr(held_downloads, "PREPARATION_SLICE_S", -1.0, raising=False)
+    monkeypatch.setattr(pacing, "SLICE_S", -1.0)
     query, call_counts = build_query(coordinator.machine.state, CATALOGUE_FORMAT), set()
     calls = record_calls(monkeypatch, "compute_patch")
     if not is_during_read:

@@ -28,9 +28,10 @@ def build_profiles(store_ids, segment="city", **fields):
 
 
 tag_lists = st.lists(st.sampled_from("xyz"), max_size=2).map(tuple)
-store_ids = st.sampled_from("abc")
+store_ids = st.sampled_from("abcd")
 steps = (
-    st.builds(build_profiles, st.sets(store_ids), st.sampled_from(["city", "rural"]), tags=tag_lists)
+    st.just(changes.UpsertStores((changes.Enrolment("d", "coast", bytes(32), 10**9),)))
+    | st.builds(build_profiles, st.sets(store_ids), st.sampled_from(["city", "rural"]), tags=tag_lists)
     | st.builds(changes.SetStoreToken, store_ids, st.sampled_from([None, bytes(32)]))
     | st.builds(
         lambda tags, ids: changes.UpsertOffers((Offer("tea", tags=tags, store_ids=tuple(ids)),)),

@@ -14,8 +14,10 @@ from fedbandit.coordinator.operator_changes.changes import SetStoreToken
 from fedbandit.coordinator.restore import settings_mirror
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror, read_settings_file, write_settings_file
+from fedbandit.coordinator.state.commands import Tick
 from fedbandit.protocol.errors import StorageError
-from tests.coordinator.harness import InMemoryCoordinator
+from fedbandit.replication import pacing
+from tests.coordinator.harness import InMemoryCoordinator, seal_increment
 from tests.waiting import wait_until
 
 
@@ -208,3 +210,21 @@ def test_change_is_appended_unless_the_last_append_has_failed(config, monkeypatc
 
     coordinator = InMemoryCoordinator()
     asyncio.run(run_mirror())
+
+
+@pytest.mark.parametrize("store_ids", [None, ["c", "unknown", "a"]])
+def test_capture_in_steps_has_the_settings_of_its_start(monkeypatch, store_ids):
+    async def capture_during_changes():
+        task = asyncio.create_task(settings_mirror.capture_in_steps(coordinator.state, store_ids))
+        await asyncio.sleep(0)
+        assert not task.done()
+        coordinator.exchange(seal_increment("a", 1))
+        coordinator.apply(Tick("replica", 1, coordinator.state.time_ms + 1, ("a", "b", "c")))
+        return await task
+
+    monkeypatch.setattr(pacing, "SLICE_S", -1.0)
+    monkeypatch.setattr(settings_mirror, "MAX_UNPACED_STORE_COUNT", 0)
+    coordinator = InMemoryCoordinator()
+    coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, ("c", "b")))
+    expected = capture_settings(coordinator.state, store_ids)
+    assert asyncio.run(capture_during_changes()) == expected

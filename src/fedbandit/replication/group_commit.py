@@ -6,6 +6,7 @@ entry that committed before the request was queued. False means that the command
 
 import asyncio
 import contextlib
+import io
 import logging
 import os
 import time
@@ -16,6 +17,7 @@ import msgspec
 
 from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, Log, LogUnavailableError, Snapshot
+from fedbandit.replication.pacing import pace_steps, split_buffers
 from fedbandit.replication.state_machine import MachineT, Record, ReplicatedState, encode_record
 
 logger = logging.getLogger(__name__)
@@ -135,11 +137,10 @@ class GroupCommit(Generic[MachineT]):
 
     async def encode_snapshot(self) -> Snapshot:
         """Encode the current state, while requests go on."""
-        position, chunks = self.replicated.position, []
-        for chunk in self.replicated.capture_state():
-            chunks.append(chunk)
-            await asyncio.sleep(0)
-        return Snapshot(position, b"".join(chunks))
+        position, content = self.replicated.position, io.BytesIO()
+        async for chunk in pace_steps(split_buffers(self.replicated.capture_state())):
+            content.write(chunk)
+        return Snapshot(position, content.getvalue())
 
     async def _follow_log(self) -> None:
         async for item in self.log.follow():

@@ -37,7 +37,7 @@ class StateMachine(Protocol):
         Consecutive batches can have the same position.
         """
 
-    def capture_state(self) -> Iterator[bytes]:
+    def capture_state(self) -> Iterator[bytes | memoryview]:
         """Capture the state now, and return an iterator that encodes it in short steps, whatever is applied later."""
 
     def restore_state(self, parts: Sequence[memoryview]) -> None:
@@ -120,7 +120,7 @@ class ReplicatedState(Generic[MachineT]):
         self.position = entry.position
         return [(record, self._apply_record(record)) for record in records]
 
-    def capture_state(self) -> Iterator[bytes]:
+    def capture_state(self) -> Iterator[bytes | memoryview]:
         """Return an iterator over chunks whose concatenation is the state of a snapshot at `position`."""
         header = encode_message(_Header(self.machine.cluster_version, self._proposers, self._position_offset))
         return _frame_parts(header, self.machine.capture_state())
@@ -175,7 +175,7 @@ def _split_snapshot(snapshot: Snapshot) -> tuple[_Header, list[memoryview]]:
     return decode_message(header, _Header), parts
 
 
-def _frame_parts(header: bytes, parts: Iterable[bytes]) -> Iterator[bytes]:
+def _frame_parts(header: bytes, parts: Iterable[bytes | memoryview]) -> Iterator[bytes | memoryview]:
     yield len(header).to_bytes(_LENGTH_BYTES) + header
     for part in parts:
         yield len(part).to_bytes(_LENGTH_BYTES)

@@ -1,5 +1,6 @@
 """An ingress worker's connection to a core."""
 
+import asyncio
 import itertools
 import time
 from collections.abc import Callable
@@ -87,7 +88,11 @@ class LocalCoreLink:
             self.on_directive(message)
             return
         request_id, response = message
-        if response.status == HELD_RESPONSE.status:
+        if parts := self.channel.attachment:
+            respond = self._callbacks.pop(request_id)[0]
+            body = asyncio.get_running_loop().run_in_executor(None, b"".join, parts)  # It releases the GIL.
+            body.add_done_callback(lambda _: respond(msgspec.structs.replace(response, body=body.result())))
+        elif response.status == HELD_RESPONSE.status:
             self._held_ids.add(request_id)
             respond, reports_hold = self._callbacks[request_id]
             if reports_hold:

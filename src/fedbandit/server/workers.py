@@ -12,10 +12,10 @@ import uvloop
 from msgspec.structs import replace
 
 from fedbandit.protocol.errors import FedbanditError
-from fedbandit.server.channel import Channel
+from fedbandit.server.channel import PART_BYTES, Channel
 from fedbandit.server.children import run_child
 from fedbandit.server.core_link import Directive
-from fedbandit.server.http import Respond, Response
+from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.ingress import HEARTBEAT_INTERVAL_S, Heartbeat
 from fedbandit.server.shared_ranges import SharedRanges
 
@@ -82,6 +82,7 @@ class _WorkerConnection:
         self.channel = Channel(tuple[int, request_type], self._receive_request)
         self._handle_request = handle_request
         self._shared_ranges = SharedRanges()
+        self._transfers: set[asyncio.Task[None]] = set()
         self._has_started = False
         self._max_missed_count = MAX_MISSED_HEARTBEAT_COUNT
         self._remaining_interval_count = MAX_WORKER_START_HEARTBEAT_COUNT
@@ -107,10 +108,20 @@ class _WorkerConnection:
         request_id, request = message
         if type(request) is Heartbeat:
             self._has_started, self._remaining_interval_count = True, self._max_missed_count
-        self._handle_request(request, functools.partial(self._respond, request_id))
+        respond = self._respond_in_parts if type(request) is HttpRequest else self._respond
+        self._handle_request(request, functools.partial(respond, request_id))
 
     def _respond(self, request_id: int, response: Response) -> None:
         self.channel.send((request_id, self._shared_ranges.remove_range(response)))
+
+    def _respond_in_parts(self, request_id: int, response: Response) -> None:
+        """Later responses can overtake it, so it is only for an `HttpRequest`."""
+        if len(response.body) <= PART_BYTES:
+            self._respond(request_id, response)
+            return
+        message = request_id, replace(response, body=b"")
+        self._transfers.add(task := asyncio.create_task(self.channel.send_with_attachment(message, response.body)))
+        task.add_done_callback(self._transfers.discard)
 
 
 def run_until_signal(serve: Callable[[WorkerPool], Coroutine[Any, Any, None]]) -> None:

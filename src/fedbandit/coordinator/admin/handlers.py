@@ -20,8 +20,8 @@ from fedbandit.coordinator.operator_changes.changes import ChangeReply, ChangeSu
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
-from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_file import encode_settings
+from fedbandit.coordinator.restore.settings_mirror import capture_in_steps
 from fedbandit.coordinator.results.tables import CHAIN
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
@@ -115,7 +115,7 @@ async def get_backup(coordinator: Coordinator, request: HttpRequest) -> Response
 
 
 async def get_settings(coordinator: Coordinator, request: HttpRequest) -> Response:
-    settings, cluster_id = capture_settings(coordinator.state), coordinator.config.replication.cluster_id
+    settings, cluster_id = await capture_in_steps(coordinator.state), coordinator.config.replication.cluster_id
     return build_operator_response(await asyncio.to_thread(encode_settings, settings, cluster_id), BINARY_TYPE)
 
 

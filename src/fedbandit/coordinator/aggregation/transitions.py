@@ -68,7 +68,7 @@ def _record_deleted_sequences(aggregation: Aggregation, command: RecordDeletedSe
 
 
 def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
-    state.flush_rows()  # The totals keep their offers in the order of the log.
+    state.flush_totals()  # The totals keep their offers in the order of the log.
     aggregation, next_number = state.aggregation, state.aggregation.batch_count + 1
     can_skip = state.is_replaying_batches and aggregation.merged_epoch < state.version.epoch
     if command.checkpoint is not None and command.batch_number > next_number and can_skip:

@@ -1,6 +1,10 @@
 """The messages between the leader's core and its estimator process."""
 
+from collections.abc import Iterator
+from typing import Self
+
 import msgspec
+from msgspec.structs import replace
 
 from fedbandit.coordinator.estimates.evidence_copy import EvidenceSender, EvidenceUpdate
 from fedbandit.coordinator.results.inputs import InputBuilder, ResultsInput
@@ -47,6 +51,9 @@ class EstimationJob(msgspec.Struct, frozen=True):
     publication_bucket_full_s: float
     served_shares: dict[str, ServedShares] = {}
 
+    def replace_rows(self, new_rows: bytes) -> Self:
+        return replace(self, evidence=replace(self.evidence, new_rows=memoryview(new_rows)))
+
 
 class EstimationResult(msgspec.Struct, frozen=True):
     command: PublishEstimates
@@ -62,6 +69,10 @@ class JobBuilder:
         self._input_builder = InputBuilder()
         self._sent_store_count = 0
 
+    def prepare_job(self, state: CoordinatorState) -> Iterator[None]:
+        """Do the part of `build_job` that grows with the stores, in steps between which `state` can change."""
+        return self._evidence_sender.stores.iterate_updates(state)
+
     def build_job(self, state: CoordinatorState) -> EstimationJob:
         evidence, stores = self._evidence_sender.build_update(state), self._evidence_sender.stores
         new_store_ids, self._sent_store_count = stores.store_ids[self._sent_store_count :], len(stores.store_ids)
@@ -74,7 +85,7 @@ class JobBuilder:
                 SegmentInput(name, state.segments[name].index, store_counts[state.segments[name].index])
                 for name in state.list_populated_segments()
             ],
-            _sample_budgets(state, stores.store_ids),
+            _sample_budgets(state),
             self._has_aggregator and 2 * state.aggregation.received_count >= state.merged_count,
             evidence,
             new_store_ids,
@@ -87,13 +98,13 @@ class JobBuilder:
         )
 
 
-def _sample_budgets(state: CoordinatorState, store_ids: list[str]) -> BudgetSample:
+def _sample_budgets(state: CoordinatorState) -> BudgetSample:
     step = len(state.accounts) // BUDGET_SAMPLE_SIZE + 1
 
     def get_limit(account: Account) -> int:
         return min(account.period_limit, (state.get_own_budget(account.store_id) or account).period_limit)
 
-    accounts = sorted((state.accounts[store_id] for store_id in store_ids[::step]), key=get_limit)
+    accounts = sorted(state.accounts.settings[::step], key=get_limit)
     median = accounts[len(accounts) // 2]
     period_end_s = (
         state.get_period_end_ms(median.renewal_ms, median.period_origin_ms) / 1000 if median.renewal_ms else None

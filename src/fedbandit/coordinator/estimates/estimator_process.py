@@ -92,6 +92,10 @@ async def run_estimator(connection: socket.socket, settings: None) -> None:
     """Answer each job with its command. An exception closes the channel, and the core starts a new process."""
     lower_priority(NICENESS)
     runner = JobRunner()
-    channel: Channel = Channel(EstimationJob, lambda job: channel.send(runner.run_job(job)))
+
+    def answer_job(job: EstimationJob) -> None:
+        channel.send(runner.run_job(job.replace_rows(b"".join(channel.attachment))))
+
+    channel: Channel = Channel(EstimationJob, answer_job)
     await channel.connect(connection)
     await channel.closed.wait()

@@ -24,7 +24,8 @@ class EvidenceUpdate(msgspec.Struct, frozen=True):
 
     offset: int = 0
     """The number of bytes that the copy keeps."""
-    new_rows: bytes = b""
+    new_rows: memoryview = memoryview(b"")
+    """Between the processes, it is the attachment."""
     active_by_store: bytes = b""
     """An int16 active index for each store. An excluded store has none."""
     active_by_segment: list[int] = []
@@ -51,8 +52,11 @@ class EvidenceSender:
         self.stores = StoreTable()
         self._rewrite_count = -1
         self._sent_bytes = 0
+        self._buffer = np.empty(0, np.uint8)
+        """It is reused, because the page faults of a new one take several times as long as the copy."""
 
     def build_update(self, state: CoordinatorState) -> EvidenceUpdate:
+        """The result is valid until the next call."""
         active = {name: index for index, name in enumerate(state.list_populated_segments())}
         self.stores.update_rows(state)
         rewrite_count = state.eviction_count + state.time_correction_count
@@ -61,9 +65,12 @@ class EvidenceSender:
         active_by_segment = [active.get(name, NO_SEGMENT) for name in state.segments]
         active_by_store = np.array(active_by_segment, np.int16)[self.stores.rows["segment_index"]]
         active_by_store[self.stores.rows["is_excluded"]] = NO_SEGMENT
+        if len(self._buffer) < (byte_count := self._sent_bytes - offset):
+            self._buffer = np.empty(2 * byte_count, np.uint8)
+        self._buffer[:byte_count] = np.frombuffer(state.evidence, np.uint8)[offset:]
         return EvidenceUpdate(
             offset,
-            bytes(memoryview(state.evidence)[offset:]),
+            self._buffer[:byte_count].data,
             active_by_store.tobytes(),
             active_by_segment,
             list(state.segments),

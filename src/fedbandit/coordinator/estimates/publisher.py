@@ -16,6 +16,7 @@ from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.pacing import pace_steps
 from fedbandit.server.channel import Channel
 from fedbandit.server.children import run_child
 
@@ -122,7 +123,14 @@ async def _run_jobs(
         if not is_estimation_due(machine.state):
             await asyncio.sleep(POLL_INTERVAL_S)
             continue
-        channel.send(builder.build_job(machine.state))
+        async for _ in pace_steps(builder.prepare_job(machine.state)):
+            pass
+        if get_generation() != generation:
+            return
+        job = builder.build_job(machine.state)
+        async with asyncio.timeout(JOB_TIMEOUT_S):
+            await channel.send_with_attachment(job.replace_rows(b""), job.evidence.new_rows)
+        del job
         try:
             async with asyncio.timeout(SLOW_JOB_S):
                 result = await results.get()

@@ -1,5 +1,7 @@
 """The route for operator changes without I/O: checks a command before it is logged, and answers it from the state."""
 
+import itertools
+
 import msgspec
 
 from fedbandit.coordinator.operator_changes import changes
@@ -185,7 +187,7 @@ def _check_profiles(state: CoordinatorState, change: changes.UpsertStores) -> No
             raise InputError(
                 f"store_id {store_id!r}: time_zone {profile.time_zone!r} is not an IANA name such as Europe/Berlin"
             )
-    kept = (each.profile for each in state.accounts.values() if each.profile and each.store_id not in change.profiles)
+    kept = (each.profile for each in state.accounts.settings if each.profile and each.store_id not in change.profiles)
     tag_count = sum(len(profile.tags) for profile in (*kept, *change.profiles.values()))
     _check_count("tags of all stores", tag_count, limits.MAX_CHAIN_TAG_COUNT)
 
@@ -213,11 +215,10 @@ def _check_filter(state: CoordinatorState, offer: Offer, previous: Offer) -> Non
         return
     if unknown := [each for each in set(offer.store_ids).difference(previous.store_ids) if each not in state.accounts]:
         raise InputError(f"offer_id {offer.offer_id!r}: store_id {min(unknown)!r} is not enrolled")
-    tags = state.get_store_index().indexes_by_tag
-    if unknown := [each for each in offer.tags if each not in tags and each not in previous.tags]:
-        raise InputError(
-            f"offer_id {offer.offer_id!r}: no store has the tag {unknown[0]!r}; there are {sorted(tags)[:50]}"
-        )
+    new_tags = [each for each in offer.tags if each not in previous.tags]
+    if unknown := [each for each in new_tags if not state.get_store_index().has_tag(each)]:
+        tags = list(itertools.islice(state.get_store_index().iterate_tags(), 50))
+        raise InputError(f"offer_id {offer.offer_id!r}: no store has the tag {unknown[0]!r}; there are {tags}")
 
 
 def _check_offer(offer: Offer, previous: Offer, segments: set[str]) -> None:

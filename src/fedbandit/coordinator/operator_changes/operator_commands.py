@@ -29,7 +29,6 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.default_budget import get_default_budget
 from fedbandit.coordinator.state.gateways import MAX_GATEWAY_COUNT, Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
-from fedbandit.coordinator.state.served_shares import has_same_group
 from fedbandit.coordinator.state.time_correction import plan_campaign_start, write_time
 from fedbandit.coordinator.users.access import find_author
 from fedbandit.coordinator.users.records import User, UserRecord
@@ -130,9 +129,9 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     is_served_differently = plan.holdout_offer_ids is not None
     if plan.holdout_offer_ids is not None:
         state.holdout_offer_ids, state.holdout_design = plan.holdout_offer_ids, plan.holdout_design
-    if not all(has_same_group(state.accounts.get(account.store_id), account) for account in plan.accounts):
-        state.store_index = None
     for account in plan.accounts:
+        if state.store_index is not None:
+            state.store_index.update_store(account)
         state.ensure_segment(account.segment).revoked_count += account.token_hash is None
         if previous := state.accounts.get(account.store_id):
             state.segments[previous.segment].revoked_count -= previous.token_hash is None
@@ -237,7 +236,7 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             accounts = [_get_existing(state.accounts, "store_id", store_id) for store_id in change.token_hashes]
             return _plan_accounts(state, list(map(_rotate_token, accounts, change.token_hashes.values())))
         case changes.RevokePreviousTokens():
-            accounts = [account for account in state.accounts.values() if account.previous_token_hash]
+            accounts = [state.accounts[each.store_id] for each in state.accounts.settings if each.previous_token_hash]
             return _plan_accounts(state, [replace(account, previous_token_hash=None) for account in accounts])
         case changes.SetHoldout():
             for offer_id in change.offer_ids:
@@ -412,8 +411,8 @@ def _rotate_token(account: Account, token_hash: bytes) -> Account:
 def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
     store_ids = {_get_existing(state.accounts, "store_id", store_id).store_id for store_id in change.store_ids}
     accounts = [
-        replace(account, is_holdout=not account.is_holdout)
-        for account in state.accounts.values()
+        replace(state.accounts[account.store_id], is_holdout=not account.is_holdout)
+        for account in state.accounts.settings
         if account.is_holdout != (account.store_id in store_ids)
     ]
     design = change.design or state.holdout_design

@@ -10,11 +10,13 @@ import itertools
 import logging
 from collections.abc import AsyncIterator
 
+from msgspec.structs import replace
+
 from fedbandit.coordinator.reporting.messages import ReportJob, ReportReply, ReportRequest
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Entry, Snapshot
-from fedbandit.server.channel import Channel
+from fedbandit.server.channel import PART_BYTES, Channel
 from fedbandit.server.children import run_child
 from fedbandit.server.config import ReplicaConfig
 
@@ -28,6 +30,11 @@ MAX_BUFFERED_BYTES = 32_000_000
 """Beyond it, the process gets a snapshot instead of the entries."""
 HANG_TIMEOUT_S = 120.0
 RESTART_DELAY_S = 2.0
+
+_NO_JOB_ID = -1
+
+_Result = tuple[ReportReply, list[bytes]]
+"""A reply and its attachment."""
 
 
 class ReportProcessError(Exception):
@@ -47,7 +54,7 @@ class ReportForwarder:
         """Those that the process lacks. None if it needs a snapshot."""
         self._buffered_bytes = self._interval_bytes = 0
         self._job_ids = itertools.count()
-        self._replies: dict[int, asyncio.Future[ReportReply | None]] = {}
+        self._replies: dict[int, asyncio.Future[_Result | None]] = {}
 
     async def run(self) -> None:
         await self._group_commit.wait_for_state()
@@ -71,14 +78,16 @@ class ReportForwarder:
                 await self._is_connected.wait()
                 channel = self._channel
                 self._replies[job_id] = asyncio.get_running_loop().create_future()
-                job = await self._build_job(job_id, report)
+                if channel is not None:
+                    await self._send_job(channel, job_id, report)
                 if channel is None or channel is not self._channel:
                     self._entries = None
                     raise ReportProcessError("the report process exited")
-                channel.send(job)
-            if (response := await self._replies[job_id]) is None:
+            if (result := await self._replies[job_id]) is None:
                 raise ReportProcessError("the report process exited")
-            return response
+            reply, parts = result
+            body = await asyncio.to_thread(b"".join, parts) if len(parts) > 1 else b"".join(parts)  # Without the GIL.
+            return replace(reply, response=replace(reply.response, body=body))
         finally:
             self._replies.pop(job_id, None)
 
@@ -95,21 +104,31 @@ class ReportForwarder:
         elif self._entries is not None:
             self._entries.append(item)
 
-    async def _build_job(self, job_id: int, report: ReportRequest | None) -> ReportJob:
-        snapshot = None
-        while self._entries is None:
-            self._entries, self._buffered_bytes = [], 0
-            try:
+    async def _send_job(self, channel: Channel, job_id: int, report: ReportRequest | None) -> None:
+        try:
+            while self._entries is None:
+                self._entries, self._buffered_bytes = [], 0
                 snapshot = await self._group_commit.encode_snapshot()  # It captures the state before it first yields.
-            except asyncio.CancelledError:
-                self._entries = None
-                raise
-        entries, self._entries, self._buffered_bytes = self._entries, [], 0
-        return ReportJob(job_id, snapshot, entries, self._group_commit.replicated.position, report)
+                job = ReportJob(_NO_JOB_ID, True, [], snapshot.position, None)
+                await channel.send_with_attachment(job, snapshot.state)
+            entries, self._entries, self._buffered_bytes = self._entries, [], 0
+            position, part, part_bytes = self._group_commit.replicated.position, [], 0
+            for entry in entries:
+                part.append(entry)
+                if (part_bytes := part_bytes + len(entry.record)) > PART_BYTES:
+                    channel.send(ReportJob(_NO_JOB_ID, False, part, entry.position, None))
+                    part, part_bytes = [], 0
+                    await channel.drain()
+        except asyncio.CancelledError:
+            self._entries = None
+            raise
+        channel.send(ReportJob(job_id, False, part, position, report))
 
     @contextlib.asynccontextmanager
     async def _start_process(self) -> AsyncIterator[Channel]:
-        channel = Channel(ReportReply, lambda reply: self._finish_job(reply.job_id, reply))
+        channel: Channel = Channel(
+            ReportReply, lambda reply: self._finish_job(reply.job_id, (reply, channel.attachment))
+        )
         async with run_child(REPORTER_NAME, self._config, channel):
             self._channel, self._entries = channel, None
             self._is_connected.set()
@@ -128,7 +147,7 @@ class ReportForwarder:
             for job_id in list(self._replies):
                 self._finish_job(job_id, None)
 
-    def _finish_job(self, job_id: int, response: ReportReply | None) -> None:
+    def _finish_job(self, job_id: int, response: _Result | None) -> None:
         if (reply := self._replies.get(job_id)) is not None and not reply.done():
             reply.set_result(response)
 

@@ -8,7 +8,7 @@ import msgspec
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.refusals import Refusal
-from fedbandit.replication.log import Entry, Snapshot
+from fedbandit.replication.log import Entry
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import HttpRequest, Response
 from fedbandit.server.replica_status import ReplicaStatus
@@ -42,10 +42,11 @@ class ReportRequest(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReportJob(msgspec.Struct, frozen=True, array_like=True):
-    """`snapshot` and then `entries` bring the process to `position`, which was the core's when it sent the job."""
+    """It brings the process to `position`. With `report`, that was the core's after the request arrived."""
 
     job_id: int
-    snapshot: Snapshot | None
+    has_snapshot: bool
+    """Whether the attachment is the state of a snapshot at `position`."""
     entries: list[Entry]
     position: int
     report: ReportRequest | None
@@ -55,5 +56,6 @@ class ReportJob(msgspec.Struct, frozen=True, array_like=True):
 class ReportReply(msgspec.Struct, frozen=True, array_like=True):
     job_id: int
     response: Response = Response(200)
+    """Its body is the attachment."""
     refusal: Refusal | None = None
     """It replaces `response`."""

@@ -7,6 +7,8 @@ import logging
 import socket
 from collections import Counter
 
+from msgspec.structs import replace
+
 from fedbandit.coordinator.reporting.dispatch import REPORT_HANDLERS
 from fedbandit.coordinator.reporting.forwarding import UPDATE_INTERVAL_S
 from fedbandit.coordinator.reporting.messages import ReportJob, ReportReply, ReportRequest
@@ -16,6 +18,7 @@ from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.errors import InputError, ProtocolError
 from fedbandit.protocol.host_tuning import lower_priority
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.replication.log import Snapshot
 from fedbandit.replication.state_machine import ReplicatedState
 from fedbandit.server.channel import Channel
 from fedbandit.server.config import ReplicaConfig
@@ -26,7 +29,6 @@ from fedbandit.server.replica_status import ReplicaStatus
 logger = logging.getLogger(__name__)
 
 MIN_COMPRESSED_BYTES = 1_000_000
-"""The core and an ingress worker each copy the body, which blocks them for about 3 ms per MB."""
 NICENESS = 5
 ENCODING_PAUSE_S = 0.01
 """Between two segments' catalogues. A report yields hundreds of times, and must not wait for one each time."""
@@ -50,9 +52,9 @@ class _Context:
         return self._replica
 
 
-def apply_job(replicated: ReplicatedState[CoordinatorMachine], job: ReportJob) -> None:
-    if job.snapshot is not None:
-        replicated.restore_snapshot(job.snapshot)
+def apply_job(replicated: ReplicatedState[CoordinatorMachine], job: ReportJob, attachment: list[bytes]) -> None:
+    if job.has_snapshot:
+        replicated.restore_snapshot(Snapshot(job.position, b"".join(attachment)))
     for entry in job.entries:
         replicated.apply_entry(entry)
     if replicated.position != job.position:
@@ -93,10 +95,13 @@ async def run_reporter(connection: socket.socket, settings: ReplicaConfig) -> No
     preparations: list[asyncio.Task[None]] = []
 
     async def answer_report(job_id: int, report: ReportRequest) -> None:
-        channel.send(await _run_report(job_id, _Context(settings, replicated.machine, report), report))
+        reply = await _run_report(job_id, _Context(settings, replicated.machine, report), report)
+        await channel.send_with_attachment(
+            replace(reply, response=replace(reply.response, body=b"")), reply.response.body
+        )
 
     def receive_job(job: ReportJob) -> None:
-        apply_job(replicated, job)
+        apply_job(replicated, job, channel.attachment)
         if not preparations:
             preparations.extend(
                 tasks.create_task(each(replicated.machine)) for each in (convert_accounts, _encode_catalogues)

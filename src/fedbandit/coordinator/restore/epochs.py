@@ -46,6 +46,7 @@ _SETTING_NAMES = (
 )
 """The fields of an account that operator changes write. Resends rebuild the others."""
 get_store_settings = operator.attrgetter(*_SETTING_NAMES)
+get_contact_times = operator.attrgetter("first_time_ms", "time_ms", "client_version")
 
 
 def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = None) -> Settings:
@@ -76,7 +77,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         may_lack_stores=state.may_lack_stores,
         store_count=None if state.recovery is None else state.recovery.store_count,
         write_epochs={} if state.recovery is None else _copy_write_epochs(state.recovery),
-        contacts={key: (each.first_time_ms, each.time_ms, each.client_version) for key, each in contacts.items()},
+        contacts={key: get_contact_times(each) for key, each in contacts.items()},
         results=copy_recent_results(get_current_results(state)),
         past_segment_limits={index: limits[number] for index, number in enumerate(numbers) if number in limits},
         archived_id_hashes=state.offer_archive.id_hashes,

@@ -17,7 +17,7 @@ from typing import NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from fedbandit.coordinator.operator_changes.changes import ChangePosition
-from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.epochs import capture_settings, get_contact_times
 from fedbandit.coordinator.restore.late_settings import select_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_file import decode_settings, encode_settings, encode_update
@@ -32,6 +32,7 @@ from fedbandit.protocol.view import ViewVersion
 from fedbandit.protocol.worker import start_call
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.pacing import pace_steps
 from fedbandit.server.config import ReplicaConfig
 
 logger = logging.getLogger(__name__)
@@ -51,6 +52,7 @@ LEDGER_INTERVAL_S = 600.0
 MIN_APPENDED_BYTES = 1_000_000
 """The whole copy is also written once the appended bytes exceed both this and its own size."""
 MAJORITY_TIMEOUT_S = 3.0
+MAX_UNPACED_STORE_COUNT = 2_000
 
 
 def read_settings_file(config: ReplicaConfig) -> Settings | None:
@@ -61,10 +63,29 @@ def read_settings_file(config: ReplicaConfig) -> Settings | None:
 
 def capture_update(state: CoordinatorState, store_ids: Sequence[str]) -> Settings:
     """Return the argument of `encode_update`, at a cost that does not grow with the other stores."""
-    if (recovery := state.recovery) is not None:
-        accounts = [state.accounts[store_id] for store_id in store_ids if store_id in state.accounts]
-        state = replace(state, recovery=replace(recovery, write_epochs=select_writes(recovery.write_epochs, accounts)))
-    return capture_settings(state, store_ids)
+    return capture_settings(_select_writes(state, store_ids), store_ids)
+
+
+async def capture_in_steps(state: CoordinatorState, store_ids: Sequence[str] | None = None) -> Settings:
+    """Return the present result of `capture_update`, or of `capture_settings` for all stores, while requests go on."""
+    if store_ids is not None and len(store_ids) <= MAX_UNPACED_STORE_COUNT:
+        return capture_update(state, store_ids)
+    settings = capture_settings(state if store_ids is None else _select_writes(state, store_ids), ())
+    accounts, contacts = state.accounts.copy(), state.contacts.copy()
+    selected = accounts.values() if store_ids is None else filter(None, map(accounts.get, store_ids))
+    async for account in pace_steps(selected):
+        settings.accounts.append(account)
+    async for store_id in pace_steps(contacts if store_ids is None else filter(contacts.__contains__, store_ids)):
+        settings.contacted_store_ids.append(store_id)
+        settings.contacts[store_id] = get_contact_times(contacts[store_id])
+    return settings
+
+
+def _select_writes(state: CoordinatorState, store_ids: Sequence[str]) -> CoordinatorState:
+    if (recovery := state.recovery) is None:
+        return state
+    accounts = list(filter(None, map(state.accounts.get_settings, store_ids)))
+    return replace(state, recovery=replace(recovery, write_epochs=select_writes(recovery.write_epochs, accounts)))
 
 
 class _FileStamp(NamedTuple):
@@ -242,11 +263,11 @@ class SettingsMirror:
         position, round_count = state.change_position, state.quotas.round_count
         store_ids = self._cursor.read_store_ids(state)
         if last and store_ids is not None and last.stamp.size < last.max_size and time.monotonic() < last.expiry_s:
-            settings = capture_update(state, store_ids)
+            settings = await capture_in_steps(state, store_ids)
             if stamp := await self._call_on_disk(_append_settings, settings, last):
                 self._last_write = last._replace(settings=settings.omit_stores(), stamp=stamp)
         else:
-            settings = capture_settings(state)
+            settings = await capture_in_steps(state)
             if stamp := await self._call_on_disk(write_settings_file, settings):
                 max_size, expiry_s = (
                     stamp.size + max(stamp.size, MIN_APPENDED_BYTES),

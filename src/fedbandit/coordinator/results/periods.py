@@ -48,8 +48,9 @@ def extend_results(
     if results.until_ms is None or time_ms <= results.until_ms:
         return results
     periods, span_s = list(results.periods), (catalogue.campaign_start_s, catalogue.campaign_end_s)
+    all_runs = list_runs(catalogue, results.until_ms, time_ms, served_shares)
     for start_ms, end_ms in _split_into_days(results.until_ms, time_ms):
-        runs = list_runs(catalogue, start_ms, end_ms, served_shares)
+        runs = _clip_runs(all_runs, start_ms, end_ms)
         if store_counts and (period := create_period(runs, span_s, store_counts)):
             _append_period(periods, period)
         elif periods and _is_same_campaign(periods[-1], span_s, start_ms) and periods[-1].campaign_span_s != span_s:
@@ -181,11 +182,14 @@ def _split_into_days(start_ms: int, end_ms: int) -> Iterator[tuple[int, int]]:
 
 
 def _clip_runs(runs: Iterable[Run], start_ms: int, end_ms: int) -> list[Run]:
-    return [
-        replace(run, start_ms=first_ms, end_ms=last_ms)
-        for run in runs
-        if (first_ms := max(run.start_ms, start_ms)) < (last_ms := min(run.end_ms, end_ms))
-    ]
+    """It runs twice for each offer and day within a change, so it avoids calls."""
+    clipped = []
+    for run in runs:
+        first_ms = run.start_ms if run.start_ms > start_ms else start_ms
+        if first_ms < (last_ms := run.end_ms if run.end_ms < end_ms else end_ms):
+            is_whole = first_ms == run.start_ms and last_ms == run.end_ms
+            clipped.append(run if is_whole else replace(run, start_ms=first_ms, end_ms=last_ms))
+    return clipped
 
 
 def _find_campaign_number(periods: Sequence[Period], period: Period) -> int:

@@ -21,6 +21,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import KnownSections
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, GroupCommit
+from fedbandit.replication.pacing import pace_steps
 from fedbandit.server.held_downloads import MAX_REPORT_INTERVAL_S
 from fedbandit.server.hold_messages import (
     TICKET_STATUS,
@@ -32,10 +33,6 @@ from fedbandit.server.hold_messages import (
     remove_personal_fields,
 )
 from fedbandit.server.http import Respond, Response
-
-PREPARATION_SLICE_S = 0.01
-PREPARATION_PAUSE_S = 0.002
-"""A round of group commit takes several turns of the event loop."""
 
 
 class _GroupKey(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -107,13 +104,9 @@ def list_confirmations(state: CoordinatorState, query: HoldQuery) -> dict[str, b
 
 async def prepare_sections(get_state: Callable[[], CoordinatorState], groups: Iterable[bytes]) -> None:
     """Fill the caches that `build_report` uses. A segment takes milliseconds, so other work runs in between."""
-    slice_end_s = time.monotonic() + PREPARATION_SLICE_S
-    for group in groups:
+    async for group in pace_steps(groups):
         if (key := _decode_group(state := get_state(), group)) is not None:
             store_api.build_notice(state, key.audience, key.known)
-        if time.monotonic() > slice_end_s:
-            await asyncio.sleep(PREPARATION_PAUSE_S)
-            slice_end_s = time.monotonic() + PREPARATION_SLICE_S
     store_api.resize_section_cache(get_state())
 
 

@@ -22,6 +22,7 @@ from fedbandit.protocol.view import ViewVersion
 
 CONVERTED_ROW_COUNT = 500
 """A scan converts this many rows at a time, in about 2 ms."""
+MAX_CONVERTED_COPY_COUNT = 5_000
 PROFILE_TAG_FORMAT = "17p"
 
 _GRANT_FIELDS = {
@@ -158,6 +159,9 @@ class AccountTable(MutableMapping[str, Account]):
         return itertools.chain.from_iterable(iterate_parts())
 
     def copy(self) -> "AccountTable":
+        if self._locations.count(_IN_ROW) <= MAX_CONVERTED_COPY_COUNT:  # That is faster than a copy of all rows.
+            for start in range(0, len(self), CONVERTED_ROW_COUNT):
+                self._update_object_range(start)
         table = AccountTable()
         table.settings, table.store_ids, table.indexes = (
             self.settings.copy(),
@@ -166,7 +170,7 @@ class AccountTable(MutableMapping[str, Account]):
         )
         table._locations = bytearray(len(self))
         if _IN_ROW in self._locations:
-            table._locations, table._rows = self._locations.copy(), self._rows.copy()
+            table._locations, table._rows = self._locations.copy(), self._rows[: len(self)].copy()
             table._audience_indexes = self._audience_indexes.copy()
         return table
 

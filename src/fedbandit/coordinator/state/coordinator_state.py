@@ -3,7 +3,6 @@
 Invariant: its size depends on the numbers of stores, offers and segments, never on the length of the log.
 """
 
-import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -24,7 +23,7 @@ from fedbandit.coordinator.state.commands import EstimationBasis, Merge, ReportR
 from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.offer_archive import OfferArchive
-from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, RowBuffer, sum_rows
+from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, MAX_BUFFERED_SUM_BYTES, RowBuffer
 from fedbandit.coordinator.state.served_shares import StoreIndex
 from fedbandit.coordinator.users.records import Session, UserRecord
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
@@ -336,29 +335,25 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     def get_totals(self, segment_name: str) -> dict[str, TotalsRow]:
         """Return the sum of all increments that were merged in the segment, by offer ID. See `offer_archive`."""
-        self.flush_rows()
+        self.flush_totals()
         return self.segments[segment_name].flushed_totals
 
     def flush_rows(self) -> None:
         """Replicas call this at different times, which changes no result."""
         if not self.row_buffer.count_rows():
             return
-        rows, self.row_buffer = self.row_buffer.build_rows(), RowBuffer()
-        self.flushed_evidence += rows.view("u1").data
-        offer_ids, numbers, rows_by_segment = (
-            list(self.offer_numbers),
-            [*self.offer_numbers.values()],
-            defaultdict(list),
-        )
-        for segment_index, number, increment_count, decision_count, noised_count, noised_sum in sum_rows(rows):
-            row = (
-                offer_ids[bisect.bisect_left(numbers, number)],
-                increment_count,
-                decision_count,
-                noised_count,
-                noised_sum,
-            )
-            rows_by_segment[segment_index].append(row)
+        self.flushed_evidence += self.row_buffer.take_rows().view("u1").data
+        if len(self.row_buffer.sums) > MAX_BUFFERED_SUM_BYTES:
+            self.flush_totals()
+
+    def flush_totals(self) -> None:
+        """The same."""
+        self.flush_rows()
+        if not self.row_buffer.sums:
+            return
+        offer_ids, rows_by_segment = {number: key for key, number in self.offer_numbers.items()}, defaultdict(list)
+        for segment_index, number, increments, decisions, noised_count, noised_sum in self.row_buffer.take_sums():
+            rows_by_segment[segment_index].append((offer_ids[number], increments, decisions, noised_count, noised_sum))
         segments = list(self.segments.values())
         for segment_index, totals in rows_by_segment.items():
             add_to_totals(segments[segment_index].flushed_totals, totals)
@@ -381,8 +376,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         return self.store_catalogues[key]
 
     def get_store_index(self) -> StoreIndex:
-        index: StoreIndex = self.store_index or StoreIndex(self.accounts)
-        self.store_index = index
+        if self.store_index is None or self.store_index.is_mostly_unused:
+            self.store_index = StoreIndex(self.accounts)
+        index: StoreIndex = self.store_index
         return index
 
     def get_served_shares(self) -> dict[str, ServedShares]:

@@ -110,7 +110,7 @@ class CoordinatorMachine:
             else:
                 apply_cohort_command(state, command)
 
-    def capture_state(self) -> Iterator[bytes]:
+    def capture_state(self) -> Iterator[bytes | memoryview]:
         return snapshots.capture_state(self.state)
 
     def restore_state(self, parts: Sequence[memoryview]) -> None:

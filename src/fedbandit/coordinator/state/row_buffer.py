@@ -7,10 +7,12 @@ import numpy as np
 
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, EVIDENCE_ROW_DTYPE, INCREMENT_COLUMNS, view_rows
 from fedbandit.coordinator.state.records import Records
-from fedbandit.learning.arrays import IndexArray
+from fedbandit.learning.arrays import IndexArray, IntArray
 
-MAX_BUFFERED_ROW_COUNT = 32_768
-"""Adding the sums of a segment and offer to the totals takes 1 µs, so many rows should share it."""
+MAX_BUFFERED_ROW_COUNT = 16_384
+SUM_COLUMN_COUNT = 6
+MAX_BUFFERED_SUM_BYTES = 16_384 * 8 * SUM_COLUMN_COUNT
+"""Adding one segment's and offer's sums to the totals takes 1 µs, so that waits until the totals are read."""
 
 OFFER_COLUMNS_DTYPE = np.dtype([("offer_number", "<I"), ("decision_count", "<I"), ("noised_values", "V8")])
 """What follows `INCREMENT_COLUMNS` in a row."""
@@ -32,6 +34,8 @@ class RowBuffer:
     offer_numbers: list[int] = field(default_factory=list)
     decision_counts: list[int] = field(default_factory=list)
     noised_values: bytearray = field(default_factory=bytearray)
+    sums: bytes = b""
+    """Of the rows that were taken: an int64 array with a row for each column of `take_sums`."""
 
     def count_rows(self) -> int:
         return len(self.finished_rows) // EVIDENCE_ROW.size + len(self.offer_numbers)
@@ -40,10 +44,22 @@ class RowBuffer:
         self._finish_rows()
         self.finished_rows += rows.view(np.uint8).data
 
-    def build_rows(self) -> Records:
-        """Return the rows in the format `EVIDENCE_ROW_DTYPE`. The buffer cannot grow while the result exists."""
+    def take_rows(self) -> Records:
+        """Return them in the format `EVIDENCE_ROW_DTYPE`, and keep only their sums."""
         self._finish_rows()
-        return view_rows(self.finished_rows)
+        rows, self.finished_rows = view_rows(self.finished_rows), bytearray()
+        names = "segment_index", "offer_number", None, "decision_count", "noised_count", "noised_sum"
+        columns = np.stack([rows[name] if name else np.ones(len(rows), np.int64) for name in names])
+        self.sums = _sum_by_key(np.concatenate([self._view_sums(), columns], axis=1)).tobytes()
+        return rows
+
+    def take_sums(self) -> Iterator[tuple[int, ...]]:
+        """Yield each segment index and offer number, in order of first appearance, and the rest of a `TotalsRow`."""
+        columns, self.sums = self._view_sums().tolist(), b""
+        return zip(*columns, strict=True)
+
+    def _view_sums(self) -> IntArray:
+        return np.frombuffer(self.sums, np.int64).reshape(SUM_COLUMN_COUNT, -1)
 
     def _finish_rows(self) -> None:
         if self.offer_numbers:
@@ -71,14 +87,11 @@ def join_columns(increments: Records, row_counts: IndexArray, offers: Records) -
     return rows.view(EVIDENCE_ROW_DTYPE)
 
 
-def sum_rows(rows: Records) -> Iterator[tuple[int, ...]]:
-    """Yield each segment index and offer number, in order of first appearance, and the other columns of `TotalsRow`."""
-    keys = rows["segment_index"].astype(np.int64) << 32 | rows["offer_number"]
+def _sum_by_key(columns: IntArray) -> IntArray:
+    """The first two columns are the key. The result keeps the order of the keys' first appearances."""
+    keys = columns[0] << 32 | columns[1]
     order = np.argsort(keys)
     starts = np.flatnonzero(np.diff(keys[order], prepend=-1))
     first_indexes = np.minimum.reduceat(order, starts)
-    columns = [rows[name][first_indexes] for name in ("segment_index", "offer_number")]
-    columns.append(np.diff(starts, append=len(rows)))
-    for name in ("decision_count", "noised_count", "noised_sum"):
-        columns.append(np.add.reduceat(rows[name].astype(np.int64)[order], starts))
-    return zip(*np.stack(columns)[:, np.argsort(first_indexes)].tolist(), strict=True)
+    sums = np.add.reduceat(columns[2:].take(order, axis=1), starts, axis=1)
+    return np.concatenate([columns[:2].take(first_indexes, axis=1), sums]).take(np.argsort(first_indexes), axis=1)

@@ -1,32 +1,58 @@
 """Which share of each segment's stores serves an offer that is limited to tags or store IDs."""
 
+from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.learning.arrays import BoolArray
+from fedbandit.learning.arrays import BoolArray, IndexArray
 from fedbandit.protocol.catalogue import Offer, ServedShares
 
 _Names = tuple[str, ...]
 
+_REVOKED = 0
+"""The number of the segment "", which stands for that of a revoked store."""
+
 
 class StoreIndex:
-    """The segments and tags of the stores that are not revoked. It holds until one of those facts changes."""
+    """The stores' segments and lists of tags, as numbers by store index. Call `update_store` for each change."""
 
-    def __init__(self, accounts: Mapping[str, Account]) -> None:
-        served = [account for account in accounts.values() if account.token_hash is not None]
-        self._indexes = {account.store_id: index for index, account in enumerate(served)}
-        self._segment_names = sorted({account.segment for account in served})
-        segment_indexes = {name: index for index, name in enumerate(self._segment_names)}
-        self._segments = np.array([segment_indexes[account.segment] for account in served], np.intp)
-        self._segment_sizes = np.bincount(self._segments)
-        self.indexes_by_tag: defaultdict[str, list[int]] = defaultdict(list)
-        for index, account in enumerate(served):
-            for tag in account.profile.tags if account.profile else ():
-                self.indexes_by_tag[tag].append(index)
+    def __init__(self, accounts: AccountTable) -> None:
+        self._indexes = accounts.indexes
+        self._segment_numbers = {"": _REVOKED}
+        self._list_numbers: dict[_Names, int] = {}
+        self._list_numbers_by_tag: defaultdict[str, array[int]] = defaultdict(lambda: array("q"))
+        self._segments = array("q", map(self._ensure_segment_number, accounts.settings))
+        self._tag_lists = array("q", map(self._ensure_list_number, accounts.settings))
         self._shares: dict[tuple[_Names, _Names], ServedShares] = {}
+        self._is_list_used: BoolArray | None = None
+
+    @property
+    def is_mostly_unused(self) -> bool:
+        """It keeps the lists of tags that no store has any more."""
+        return len(self._list_numbers) > 2 * len(self._tag_lists)
+
+    def update_store(self, account: Account) -> None:
+        if account.index == len(self._segments):
+            self._segments.append(_REVOKED)
+            self._tag_lists.append(-1)
+        numbers = self._ensure_segment_number(account), self._ensure_list_number(account)
+        if numbers != (self._segments[account.index], self._tag_lists[account.index]):
+            self._segments[account.index], self._tag_lists[account.index] = numbers
+            self._shares, self._is_list_used = {}, None
+
+    def has_tag(self, tag: str) -> bool:
+        """Return whether a store that is not revoked has it."""
+        if self._is_list_used is None:
+            self._is_list_used = np.zeros(len(self._list_numbers), bool)
+            self._is_list_used[np.asarray(self._tag_lists)[np.asarray(self._segments) != _REVOKED]] = True
+        return tag in self._list_numbers_by_tag and bool(self._is_list_used[self._list_numbers_by_tag[tag]].any())
+
+    def iterate_tags(self) -> Iterator[str]:
+        return filter(self.has_tag, sorted(self._list_numbers_by_tag))
 
     def compute_shares(self, offers: Iterable[Offer]) -> dict[str, ServedShares]:
         """Return them by offer ID, for the offers that have such a limit. Each list of tags costs a pass."""
@@ -35,28 +61,41 @@ class StoreIndex:
         id_lists_by_tags = defaultdict(list)
         for tags, store_ids in set(limits.values()) - shares.keys():
             id_lists_by_tags[tags].append(store_ids)
-        used_tags = {tag for tags in id_lists_by_tags for tag in tags} & self.indexes_by_tag.keys()
-        arrays_by_tag = {tag: np.array(self.indexes_by_tag[tag]) for tag in used_tags}
+        sizes = self._count_stores(slice(None if id_lists_by_tags else 0))
         for tags, id_lists in id_lists_by_tags.items():
-            has_tag = np.zeros(len(self._segments), bool)
-            for tag in used_tags.intersection(tags):
-                has_tag[arrays_by_tag[tag]] = True
-            shares.update(zip(((tags, each) for each in id_lists), self._list_shares(has_tag, id_lists), strict=True))
+            is_tagged_list = np.zeros(len(self._list_numbers), bool)
+            for tag in self._list_numbers_by_tag.keys() & tags:
+                is_tagged_list[self._list_numbers_by_tag[tag]] = True
+            has_tag = is_tagged_list.take(self._tag_lists)
+            shares.update(
+                zip(((tags, each) for each in id_lists), self._list_shares(has_tag, id_lists, sizes), strict=True)
+            )
         self._shares = shares
         return {offer_id: shares[key] for offer_id, key in limits.items()}
 
-    def _list_shares(self, has_tag: BoolArray, id_lists: list[_Names]) -> Iterator[ServedShares]:
-        segment_count = len(self._segment_names)
-        tagged_counts = np.bincount(self._segments[has_tag], minlength=segment_count)
+    def _ensure_segment_number(self, account: Account) -> int:
+        name = "" if account.token_hash is None else account.segment
+        return self._segment_numbers.setdefault(name, len(self._segment_numbers))
+
+    def _ensure_list_number(self, account: Account) -> int:
+        tags = account.profile.tags if account.profile else ()
+        if (number := self._list_numbers.get(tags)) is None:
+            number = self._list_numbers[tags] = len(self._list_numbers)
+            for tag in tags:
+                self._list_numbers_by_tag[tag].append(number)
+        return number
+
+    def _count_stores(self, selection: slice | IndexArray) -> IndexArray:
+        """By segment number."""
+        counts = np.bincount(np.asarray(self._segments)[selection], minlength=len(self._segment_numbers))
+        counts[_REVOKED] = 0
+        return counts
+
+    def _list_shares(self, has_tag: BoolArray, id_lists: list[_Names], sizes: IndexArray) -> Iterator[ServedShares]:
+        names, tagged_counts = list(self._segment_numbers), self._count_stores(np.flatnonzero(has_tag))
         for store_ids in id_lists:
             listed = np.array([self._indexes[each] for each in set(store_ids) if each in self._indexes], np.intp)
-            counts = tagged_counts + np.bincount(self._segments[listed[~has_tag[listed]]], minlength=segment_count)
+            counts = tagged_counts + self._count_stores(listed[~has_tag[listed]])
             served = np.flatnonzero(counts)
-            names = map(self._segment_names.__getitem__, served.tolist())
-            yield tuple(zip(names, (counts[served] / self._segment_sizes[served]).tolist(), strict=True))
-
-
-def has_same_group(first: Account | None, second: Account) -> bool:
-    if first is None or (first.token_hash is None) != (second.token_hash is None):
-        return False
-    return (first.segment, first.profile) == (second.segment, second.profile)
+            shares = (counts[served] / sizes[served]).tolist()
+            yield tuple(sorted(zip(map(names.__getitem__, served.tolist()), shares, strict=True)))

@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState
+from fedbandit.coordinator.state.evidence import copy_rows
 from fedbandit.coordinator.state.migrations import FIRST_FORMAT_VERSION, migrate_evidence, migrate_header
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Section, TotalsRow
 from fedbandit.replication.state_machine import READABLE_VERSIONS, check_format_version
 
-STORES_PER_PART = 1_000
+STORES_PER_PART = 500
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):
@@ -36,8 +37,8 @@ class _Stores(msgspec.Struct, frozen=True, array_like=True):
     contacts: list[Contact | None]
 
 
-def capture_state(state: CoordinatorState) -> Iterator[bytes]:
-    state.flush_rows()
+def capture_state(state: CoordinatorState) -> Iterator[bytes | memoryview]:
+    state.flush_totals()
     remainder = replace(
         state,
         accounts={},
@@ -53,7 +54,7 @@ def capture_state(state: CoordinatorState) -> Iterator[bytes]:
         for name, item in state.segments.items()
     ]
     return itertools.chain(
-        [encode_message(_Header(state.cluster_version, remainder, len(segments))), bytes(state.evidence)],
+        [encode_message(_Header(state.cluster_version, remainder, len(segments))), copy_rows(state.evidence)],
         map(encode_message, segments),
         _encode_stores(iter(state.accounts.copy().values()), state.contacts.copy()),
     )
