@@ -14,13 +14,12 @@ import msgspec
 
 from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.admin.watchdog import watch_connection
-from fedbandit.aggregator.status import SUMMARY_PATH, BatchSummary
 from fedbandit.client.http.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.audit.reports import ChangeEntry
 from fedbandit.coordinator.caps.report import CAPS_PATH, CapsReport
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
-from fedbandit.protocol.aggregation import AggregatorLink
+from fedbandit.protocol.aggregation import SUMMARY_PATH, AggregatorLink, BatchSummary
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import FedbanditError, ProtocolError
@@ -153,6 +152,9 @@ class AdminClient(ServiceClient[AdminConfig]):
 
     def get_position(self) -> ChangePosition:
         return decode_body(self.send_request(schema.POSITION_PATH), ChangePosition)
+
+    def get_offer_delivery(self) -> schema.OfferDelivery:
+        return decode_body(self.send_request(schema.DELIVERY_PATH), schema.OfferDelivery)
 
     def get_catalogue(self) -> Catalogue:
         return decode_body(self.send_request(schema.OFFERS_PATH), Catalogue)

@@ -1,19 +1,11 @@
 """The routes behind `fedbandit aggregator status`. They show nothing that the coordinator does not already know."""
 
-import msgspec
-
 from fedbandit.aggregator.machine import AggregatorMachine
+from fedbandit.protocol.aggregation import SUMMARY_PATH, BatchSummary
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import HttpRequest, Response, build_json_response
 from fedbandit.server.replica_status import REPLICA_PATH, StatusReporter
 from fedbandit.server.routes import Route, RouteContext, Routes
-
-SUMMARY_PATH = "/admin/v2/batches"
-
-
-class BatchSummary(msgspec.Struct, frozen=True):
-    batch_count: int
-    increment_count: int
 
 
 def create_status_routes(config: ReplicaConfig) -> Routes[RouteContext]:

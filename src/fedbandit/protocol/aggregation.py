@@ -12,6 +12,7 @@ from fedbandit.protocol.sequence_ranges import SequenceRanges
 from fedbandit.protocol.store_config import HexKey, ReplicaUrl, Token
 
 BATCH_PATH = "/v2/cohorts"
+SUMMARY_PATH = "/admin/v2/batches"
 RANGE_PATH = "/v2/cohorts/range"
 MAX_BATCH_INCREMENT_COUNT = 2_000
 MAX_BATCH_ROW_COUNT = 20_000
@@ -112,3 +113,10 @@ class RangeReply(Message, frozen=True):
     """Each is an encoded `BatchReply`."""
     deleted_sequences: dict[Identifier, SequenceRanges] | None = None
     """The members of the deleted batches by store ID. Empty after the last page, and None from release 0.2.0."""
+
+
+class BatchSummary(msgspec.Struct, frozen=True):
+    """The JSON response at `SUMMARY_PATH`."""
+
+    batch_count: int
+    increment_count: int

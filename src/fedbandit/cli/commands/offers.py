@@ -263,20 +263,17 @@ def _apply_change(session: AdminSession, change: Change) -> None:
 
 
 def _report_change(session: AdminSession, summary: ChangeSummary) -> None:
-    status = session.client.get_status()
+    delivery = session.client.get_offer_delivery()
     click.echo(
         f"Offers: {_format_summary(summary)}. "
-        f"Stores that have not confirmed the current offers yet: {status.stores.outdated_catalogue_count:,}."
+        f"Stores that have not confirmed the current offers yet: {delivery.outdated_catalogue_count:,}."
     )
-    if status.holdout_offer_ids:
-        offers = session.client.get_catalogue().offers
-        served_ids = {offer.offer_id for offer in offers if offer.is_active(status.time_s)}
-        if inactive_ids := sorted(set(status.holdout_offer_ids) - served_ids):
-            click.echo(
-                f"Warning: the holdout's offers {inactive_ids} are not active. Its stores serve random offers where "
-                "none is left, which changes what `holdout compare` measures.",
-                err=True,
-            )
+    if inactive_ids := delivery.inactive_holdout_offer_ids:
+        click.echo(
+            f"Warning: the holdout's offers {inactive_ids} are not active. Its stores serve random offers where "
+            "none is left, which changes what `holdout compare` measures.",
+            err=True,
+        )
 
 
 def _format_summary(summary: ChangeSummary) -> str:

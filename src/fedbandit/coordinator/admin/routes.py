@@ -142,6 +142,13 @@ _API_ROUTES = [
     ),
     ApiRoute(
         Permission.READ,
+        handlers.get_offer_delivery,
+        Operation(
+            "GET", schema.DELIVERY_PATH, "Count the stores with outdated offers", {JSON_TYPE: schema.OfferDelivery}
+        ),
+    ),
+    ApiRoute(
+        Permission.READ,
         handlers.get_position,
         Operation("GET", schema.POSITION_PATH, "Get the base_position for a change", {JSON_TYPE: ChangePosition}),
     ),

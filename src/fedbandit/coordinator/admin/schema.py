@@ -17,6 +17,7 @@ TOTALS_PATH = "/admin/v2/totals"
 ESTIMATES_PATH = "/admin/v2/estimates"
 GAINS_PATH = "/admin/v2/gains"
 CHANGES_PATH = "/admin/v2/changes"
+DELIVERY_PATH = "/admin/v2/delivery"
 POSITION_PATH = "/admin/v2/position"
 AUDIT_PATH = "/admin/v2/audit"
 USERS_PATH = "/admin/v2/users"
@@ -66,6 +67,13 @@ class BudgetSummary(Body, frozen=True):
     """The stores whose own period is longer than the coordinator's, or never ends."""
     unreported_count: int = 0
     """The stores that have not reported their own budget, as on 0.3.0 or before their first contact."""
+
+
+class OfferDelivery(Body, frozen=True):
+    """What a change of the offers affects. It takes a tenth of the time of the status."""
+
+    outdated_catalogue_count: int
+    inactive_holdout_offer_ids: list[str]
 
 
 class StoreSummary(Body, frozen=True):
