@@ -31,6 +31,7 @@ from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import Hold
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import KnownSections, Section
 from fedbandit.replication.group_commit import GroupCommit
@@ -79,12 +80,18 @@ class Cores:
                     self._coordinator.handle_request(request, responses.append)
             batch, callbacks = group_commit._take_requests()
         with self.measure_phase("apply"):
-            self._machine.apply_batch(state.version.position + 1, batch)
+            if batch:
+                self._machine.apply_batch(state.version.position + 1, batch)
         with self.measure_phase("answer", 1 / REPLICA_COUNT):
             group_commit._finish_round(callbacks, True)
             encode_message(responses)
-        if (answered_count := sum(map(count_answers, responses))) != len(requests):
+        if (answered_count := sum(count_answers(each, self._has_blocks) for each in responses)) != len(requests):
             raise AssertionError(f"{answered_count} of {len(requests)} requests were answered")
+
+    def print_times(self, name: str, store_count: int) -> None:
+        times_us = {phase: round(1e6 * time_s / store_count, 1) for phase, time_s in self.times_s.items()}
+        click.echo(f"{name}: {times_us}, in all {1e6 * self.times_s.total() / store_count:.1f} µs per store")
+        self.times_s.clear()
 
     def apply_tick(self) -> None:
         state, contacts = self._machine.state, self._coordinator._clock_reporter.contacts
@@ -93,9 +100,9 @@ class Cores:
             self._machine.apply_batch(state.version.position + 1, encode_message([tick]))
 
 
-def count_answers(response: Response) -> int:
-    if response.status != TICKET_STATUS:
-        return response.status == 200
+def count_answers(response: Response, is_block: bool) -> int:
+    if response.status != TICKET_STATUS or not is_block:
+        return response.status in (200, TICKET_STATUS)
     replies = REPLY_RECORD.view_records(decode_message(response.body, ReplyBlock).replies)
     return int((replies["view_index"] != DECLINED).sum())
 
@@ -148,10 +155,15 @@ def main(store_count: int, offer_count: int, round_size: int, increment_count: i
             replace(upload, command=replace(upload.command, **fields), known=known, **caller),
         )
 
+    def build_download(store_id: str, has_waited: bool) -> StoreRequest:
+        upload = build_requests(store_id, 1)[1]
+        model = state.segments[stores[store_id]].estimates
+        known = upload.known if has_waited else replace(upload.known, estimates_tag=model.tag)
+        return replace(upload, command=None, known=known, hold=Hold(600, 0), is_held=True, has_waited=has_waited)
+
     reduce_garbage_collection()
     for sequence in range(1, increment_count + 1):
         store_ids, uploads = source.sample(list(stores), store_count), ()
-        cores.times_s.clear()
         for index, start in enumerate(range(0, store_count, round_size)):
             exchanges = [build_requests(each, sequence) for each in store_ids[start : start + round_size]]
             cores.run_round([*uploads, *(reserve for reserve, _ in exchanges)])
@@ -162,8 +174,13 @@ def main(store_count: int, offer_count: int, round_size: int, increment_count: i
         cores.apply_tick()
         if state.merged_count != sequence * store_count:
             raise AssertionError(f"{state.merged_count} increments were merged, expected {sequence * store_count}")
-        times_us = {name: round(1e6 * time_s / store_count, 1) for name, time_s in cores.times_s.items()}
-        click.echo(f"increment {sequence}: {times_us}, in all {1e6 * cores.times_s.total() / store_count:.1f} µs")
+        cores.print_times(f"increment {sequence}", store_count)
+    for name, has_waited in (("a new model", True), ("a new hold", False)):
+        store_ids = source.sample(list(stores), store_count)
+        for start in range(0, store_count, round_size):
+            cores.run_round([build_download(each, has_waited) for each in store_ids[start : start + round_size]])
+        cores.apply_tick()
+        cores.print_times(name, store_count)
 
 
 if __name__ == "__main__":

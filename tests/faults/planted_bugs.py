@@ -65,6 +65,13 @@ def _skip_deduplication() -> None:
     machine.apply_merge = apply_merge_again
 
 
+def _merge_blocks_again() -> None:
+    """A block merges an increment whose grant is already merged."""
+    from fedbandit.coordinator.state import upload_blocks
+
+    upload_blocks.can_merge = lambda records, rows: records["sequence"] == rows["sequence"]
+
+
 def _write_rows_twice() -> None:
     """The totals and the checksum stay right."""
     from fedbandit.coordinator.state.coordinator_state import CoordinatorState
@@ -275,6 +282,8 @@ class PlantedBug:
     """The fewest that expose the bug."""
     privacy_mode: str = "local"
     gateway_count: int = 0
+    min_block_size: int = 2**30
+    """Most bugs are in the code for single requests."""
 
 
 @dataclass(frozen=True)
@@ -284,6 +293,9 @@ class CohortBug(PlantedBug):
 
 PLANTED_BUGS = {
     "no-deduplication": PlantedBug("link_two_replicas", "check_totals", _skip_deduplication),
+    "no-deduplication-in-blocks": PlantedBug(
+        "link_lost_replies", "check_totals", _merge_blocks_again, min_block_size=1
+    ),
     "rows-written-twice": PlantedBug("link_lost_replies", "check_evidence_rows", _write_rows_twice),
     "acknowledgement-before-commit": PlantedBug("kill_replica", "check_totals", _acknowledge_before_commit),
     "stale-view": PlantedBug("pause_etcd", "check_replies_are_current", _serve_stale_views, replica_count=3),

@@ -23,6 +23,7 @@ from tests.faults.fleet import Fleet
 from tests.faults.gateway_faults import GATEWAY_FAULTS
 from tests.faults.history import load_history
 from tests.faults.operator_faults import OPERATOR_FAULTS, create_backup, record_state
+from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.probes import BatchProbes, ViewProbes
 from tests.faults.replica_faults import REPLICA_FAULTS
 from tests.faults.report import build_report
@@ -192,8 +193,8 @@ def start_system(options: RunOptions, directory: Path) -> Iterator[System]:
     def plan_cluster(network_index: int):
         network = sandbox.Network(network_index, options.replica_count) if sandbox.is_in_sandbox() else None
         hosts = network.hosts if network else ["127.0.0.1"]
-        # Blocks of 2 mix with single requests. The planted bugs are in the code for the latter.
-        block_size = 2**30 if options.planted_bug else 1 + options.seed % 2
+        # Blocks of 2 mix with single requests.
+        block_size = PLANTED_BUGS[options.planted_bug].min_block_size if options.planted_bug else 1 + options.seed % 2
         cluster_size = options.replica_count, hosts, options.worker_count
         return network, chain.create_cluster_options(clock, *cluster_size, min_block_size=block_size)
 
