@@ -40,6 +40,7 @@ from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
 from fedbandit.protocol.own_budget import OwnBudget
+from fedbandit.protocol.quotas import QuotaCursor
 from fedbandit.protocol.store_profile import StoreProfile, compute_profile_tag
 from fedbandit.protocol.view import KnownSections, ViewVersion
 from fedbandit.server.http import hash_token
@@ -172,6 +173,7 @@ class RandomHistory:
         self.replicas = Replicas(source.choice([None, RENEWAL_MS]), source.choice([0, 0, 600]), budget)
         self.max_cost = budget // source.choice([1, 3, 1_000, 1_000])
         self.tokens = {store_id: [store_id] for store_id in [*STORE_IDS, "unknown"]}
+        self.tokens["unknown"] = self.tokens["a"]
         self.increments = {store_id: [] for store_id in self.tokens}
         self.known_tags = [b""]
 
@@ -236,6 +238,7 @@ class RandomHistory:
             return self.create_download(store_id, account, token_hash)
         digests = {compute_digest(encode_message(each)): each for each in increments}
         is_open = account.grants and account.grants[-1].merged_version is None and account.grants[-1].digest in digests
+        is_open = is_open and self.draw(True, False)  # The store abandons its grant.
         if is_open or (increments and source.random() < 0.1):
             increment = self.draw(digests[account.grants[-1].digest] if is_open else increments[-1], *increments)
         else:
@@ -280,9 +283,11 @@ class RandomHistory:
 
         def create_witness(account):
             epoch, position = state.version
-            version = ViewVersion(self.draw(epoch, epoch - 1, epoch + 1), self.draw(position, position + 50))
+            version = ViewVersion(
+                self.draw(epoch, epoch - 1, epoch + 1), self.draw(source.randint(0, position), position + 50)
+            )
             later = replace(state, version=version, change_count=state.change_count + self.draw(0, 0, 1))
-            account = account and replace(account, merged_count=account.merged_count + self.draw(0, 0, 2))
+            account = account and replace(account, merged_count=account.merged_count + self.draw(0, 2))
             return source.choice([None, build_witness(later, account, WITNESS_KEY)])
 
         return KnownSections(
@@ -294,6 +299,7 @@ class RandomHistory:
             time_correction_number=self.draw(0, 1, None),
             witness=create_witness(account),
             notice_witness=create_witness(None),
+            quota_cursor=source.choice([None, QuotaCursor(0, 0), QuotaCursor(state.version.epoch, 0)]),
             urls_tag=source.choice([None, b"", b"other"]),
             profile_tag=self.draw(compute_profile_tag(account.profile), None, b"", b"\0", b"other"),
         )
@@ -367,6 +373,15 @@ def test_restored_stores_return_to_blocks_once_their_digests_are_recorded():
     replicas.assert_equal_states()
 
 
+def test_moved_store_does_not_share_the_view_of_its_new_segment():
+    replicas = Replicas()
+    for sequence in (1, 2):
+        for requests in create_exchanges(sequence):
+            assert replicas.run_round([requests]) == []
+        replicas.apply_change(changes.UpsertStores((changes.Enrolment("a", "rural", None, None),)))
+    assert replicas.state.accounts["a"].past_segments == ("city",)
+
+
 def test_block_that_is_applied_twice_or_names_a_store_twice_counts_once():
     replicas = Replicas()
     for requests in create_exchanges(1):
@@ -377,15 +392,17 @@ def test_block_that_is_applied_twice_or_names_a_store_twice_counts_once():
     replicas.assert_equal_states()
 
 
-@pytest.mark.parametrize("changed_field", ["epoch", "freed_offer_count"])
-def test_merges_have_no_effect_once_their_indexes_can_have_changed(changed_field):
-    replicas, (reservations, uploads) = Replicas(), create_exchanges(1)
-    replicas.run_round([reservations])
-    (block,) = BlockRound(replicas.state, [build_block(uploads, {})]).build_commands(replicas.state)
+@pytest.mark.parametrize(("step", "changed_field"), [(0, "epoch"), (1, "epoch"), (1, "freed_offer_count")])
+def test_block_has_no_effect_once_its_indexes_can_have_changed(step, changed_field):
+    replicas, steps = Replicas(), create_exchanges(1)
+    for requests in steps[:step]:
+        replicas.run_round([requests])
+    (block,) = BlockRound(replicas.state, [build_block(steps[step], {})]).build_commands(replicas.state)
+    accounts = dict(replicas.state.accounts)
     replicas.coordinator.apply(replace(block, **{changed_field: getattr(block, changed_field) + 1}))
-    assert replicas.state.merged_count == 0
+    assert replicas.state.accounts == accounts
     replicas.coordinator.apply(block)
-    assert replicas.state.merged_count == len(STORE_IDS)
+    assert all(replicas.state.accounts[store_id] != accounts[store_id] for store_id in STORE_IDS)
 
 
 def test_snapshot_keeps_the_accounts_of_its_capture():

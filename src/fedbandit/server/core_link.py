@@ -14,8 +14,8 @@ from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH, find_cpu_clock
 from fedbandit.server.shared_ranges import SharedRanges
 
 LOCAL_CORE_LINK_NAME = f"{__name__}:LocalCoreLink"
-MAX_FORWARDED_HOLD_COUNT = 500
-"""For all workers together. About 10 ms of the core's time, and half of its limit while saturated."""
+MAX_FORWARDED_HOLD_COUNT = 1_000
+"""For all workers together. About 5 ms of the core's time, and below its limit while saturated."""
 
 
 class Window(NamedTuple):
