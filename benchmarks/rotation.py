@@ -262,6 +262,8 @@ def main(
                 results = run_reports(admin, deployment.admin_config_path, offers[-1].offer_id, values)
                 gaps_s += [gap_s for _, gap_s in results.values()]
                 click.echo(f"Week {week + 1}: the leader's core has {rss_mib[-1]} MiB. Seconds and gaps: {results}")
+        if (status := admin.get_status()).estimator_state != "running" or status.estimates_time_s is None:
+            raise click.ClickException(f"the estimator has failed: {status.estimator_error or 'it has no result'}")
         is_stopped.set()
         prober.join()
         row_count = sum(row.increment_count for row in admin.get_totals().totals)

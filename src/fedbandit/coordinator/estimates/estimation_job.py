@@ -52,7 +52,7 @@ class EstimationJob(msgspec.Struct, frozen=True):
     served_shares: dict[str, ServedShares] = {}
 
     def replace_rows(self, new_rows: bytes) -> Self:
-        return replace(self, evidence=replace(self.evidence, new_rows=memoryview(new_rows)))
+        return replace(self, evidence=replace(self.evidence, new_rows=new_rows))
 
 
 class EstimationResult(msgspec.Struct, frozen=True):

@@ -3,7 +3,7 @@
 Invariant: after each update, the copy has the bytes that the state had when the update was built.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -24,8 +24,8 @@ class EvidenceUpdate(msgspec.Struct, frozen=True):
 
     offset: int = 0
     """The number of bytes that the copy keeps."""
-    new_rows: memoryview = memoryview(b"")
-    """Between the processes, it is the attachment."""
+    new_rows: Any = b""
+    """A buffer. Between the processes, it is the attachment. A decoded `memoryview` would pin the channel's buffer."""
     active_by_store: bytes = b""
     """An int16 active index for each store. An excluded store has none."""
     active_by_segment: list[int] = []
