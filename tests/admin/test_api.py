@@ -58,7 +58,7 @@ def test_responses_match_the_openapi_description(chain):
             validator = OAS31Validator(content["application/json"]["schema"] | {"components": document["components"]})
             validator.validate(json.loads(body))
             checked_count += 1
-    assert checked_count == 13
+    assert checked_count == 14
 
 
 @pytest.mark.skipif(shutil.which("node") is None, reason="needs Node.js")

@@ -36,7 +36,10 @@ class Leader:
 
 def fail_estimator(monkeypatch):
     def run_child(_function_name, _settings, channel):
-        channel.send = lambda _job: channel.closed.set()
+        async def close_channel(_job, _rows):
+            channel.closed.set()
+
+        channel.send_with_attachment = close_channel
         return contextlib.nullcontext()
 
     monkeypatch.setattr(publisher, "run_child", run_child)
