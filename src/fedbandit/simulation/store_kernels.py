@@ -23,7 +23,14 @@ from fedbandit.simulation.outcomes import draw_redemptions
 
 PACED_BATCH_SHARE = 0.005
 """Of a quota: the use after which a batch ends, so that the pace follows it."""
-for _callee in (compute_index, compute_batch_exposure, pacing.clip_negative, compute_pace, estimate_redemptions):
+for _callee in (
+    compute_index,
+    compute_batch_exposure,
+    pacing.clip_negative,
+    pacing.clip_share,
+    compute_pace,
+    estimate_redemptions,
+):
     register_callee(_callee)
 
 

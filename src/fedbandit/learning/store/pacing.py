@@ -34,7 +34,10 @@ class PacingParameters(NamedTuple):
     """A tuple, because compiled code cannot see a changed global."""
 
     min_ratio: float = 0.4  # At which the pace reaches 0, so that an offer without rivals is spread over its time too.
-    open_margin: float = 0.5  # The standard deviations of the open redemptions that count as used.
+    boost: float = 0.25  # What a store that is just short of its quota adds to the pace.
+    full_boost_shortfall: float = 0.2  # Of the inverse ratio, from which it adds all of that.
+    count_margin: float = 1.3  # The redemptions that count as used for the chance in the open ones.
+    rate_margin: float = 1.5  # The standard deviations by which their rate is raised while no report confirms it.
 
 
 PACING = PacingParameters()
@@ -87,16 +90,22 @@ def clip_negative(value: Number) -> Number:
     return 0.5 * (value + abs(value))
 
 
+def clip_share(value: Number) -> Number:
+    return 1.0 - clip_negative(1.0 - clip_negative(value))
+
+
 def compute_time_share(end_s: Number, duration_s: Number, now_s: Number) -> Number:
     """Return the share of a `Schedule` that is left, from 0 to 1."""
-    return 1.0 - clip_negative(1.0 - clip_negative(end_s - now_s) / duration_s)
+    return clip_share((end_s - now_s) / duration_s)
 
 
 def compute_pace(quota: Number, use: Number, time_share: Number, parameters: PacingParameters) -> Number:
     """Return 1 for a store that is not ahead of its schedule, and 0 once `use` has reached `quota`."""
     ratio = clip_negative(quota - use) / (quota + _MIN_SHARE) / (time_share + _MIN_SHARE)
     root = clip_negative(1.0 - clip_negative(1.0 - ratio) / (1.0 - parameters.min_ratio))
-    return root * root
+    shortfall = clip_share((1.0 - 1.0 / (ratio + _MIN_SHARE)) / parameters.full_boost_shortfall)
+    delivery = clip_share(use / (quota + _MIN_SHARE) / (1.0 - time_share + _MIN_SHARE))
+    return root * root + parameters.boost * shortfall * delivery * delivery
 
 
 def estimate_redemptions(
@@ -115,9 +124,11 @@ def estimate_redemptions(
     print more after too few reports, but nothing undoes too many. The margin offsets that bias of a small quota.
     """
     size = successes + new_redeemed
-    expected = (open_exposure + (1.0 - maturity) * new_count) * size / (trials + maturity * new_count)
-    deviation = abs(expected + expected * expected / size) ** 0.5
-    use: Number = reported + new_redeemed + expected + parameters.open_margin * deviation
+    rate = size / (trials + maturity * new_count)
+    expected, reported = (open_exposure + (1.0 - maturity) * new_count) * rate, reported + new_redeemed
+    open_share = expected / (expected + reported + _MIN_SHARE)
+    margin = parameters.count_margin * abs(expected / (1.0 + expected)) ** 0.5
+    use: Number = reported + expected * (1.0 + parameters.rate_margin * open_share / size**0.5) + margin
     return use
 
 
