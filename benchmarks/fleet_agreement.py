@@ -28,6 +28,8 @@ FIGURES = (
     "uploads per store",
     "shared decisions (%)",
 )
+CAP_FIGURES = ("median_print_delivery", "median_redemption_delivery")
+"""They follow `FIGURES` in a campaign with caps."""
 
 
 @dataclass(frozen=True)
@@ -40,7 +42,9 @@ class Comparison:
     max_lag_s: float
 
 
-def create_workload(store_count: int, offer_count: int, day_count: int, seed: int, has_contexts: bool) -> Workload:
+def create_workload(
+    store_count: int, offer_count: int, day_count: int, seed: int, has_contexts: bool, cap_count: int = 0
+) -> Workload:
     """Return a retail chain in one segment, whose rates are high enough for so few stores to gain from sharing."""
     chain = RetailChain(
         day_count,
@@ -51,6 +55,7 @@ def create_workload(store_count: int, offer_count: int, day_count: int, seed: in
         median_rate=0.02 if has_contexts else 0.04,
         value_sd=0.2,
         has_contexts=has_contexts,
+        cap_counts=(cap_count, cap_count),
     )
     workload = generate_retail_chain(chain, seed)
     return replace(workload, segment=0 * workload.segment)
@@ -69,6 +74,7 @@ def simulate_figures(workload: Workload, settings: Settings) -> list[float]:
         *split_value_lost(value_lost_percent, result.curve_time_s.tolist(), result.curve_regret_per_store.tolist()),
         float(result.statistics["uploads_per_store"]),
         float(result.statistics["shared_decision_percent"]),
+        *(result.statistics[name] for name in CAP_FIGURES if workload.caps),
     ]
 
 
@@ -99,6 +105,7 @@ def compare_campaign(
         ),
         result["merged_count"] / workload.store_count,
         100 * result["shared_decision_count"] / result["decision_count"],
+        *(result["learners"]["federated"][name] for name in CAP_FIGURES if workload.caps),
     ]
     campaign = load_workload(campaign_path)
     settings = replace(settings, min_download_interval_s=result["min_download_interval_s"])
@@ -112,7 +119,7 @@ def print_comparisons(comparisons: list[Comparison]) -> None:
     real, simulated = (np.array([getattr(each, name) for each in comparisons]) for name in ("real", "simulated"))
     means = simulated.mean(axis=(0, 1))
     variances = simulated.var(axis=1, ddof=1).mean(axis=0) * (1 + 1 / simulated.shape[1]) / len(comparisons)
-    rows = zip(FIGURES, real.mean(axis=0), means, np.sqrt(variances), strict=True)
+    rows = zip((FIGURES + CAP_FIGURES)[: len(means)], real.mean(axis=0), means, np.sqrt(variances), strict=True)
     print_table(
         ["figure", "real", "simulated", "ratio"],
         [
@@ -131,6 +138,7 @@ def print_comparisons(comparisons: list[Comparison]) -> None:
 @click.option("--days", "day_count", type=click.IntRange(1), default=21, show_default=True)
 @click.option("--delay-days", type=click.FloatRange(0), default=2.0, show_default=True, help="The median delay.")
 @click.option("--contexts", "has_contexts", is_flag=True, help="Customers have match levels.")
+@click.option("--caps", "cap_count", type=click.IntRange(0), default=0, help="The offers with each kind of cap.")
 @click.option("--time-scale", default=3_000.0, show_default=True)
 @click.option("--seed", "seeds", type=click.IntRange(0), multiple=True, default=(0, 1, 2), show_default=True)
 @click.option("--simulations", "simulation_count", type=click.IntRange(2), default=6, show_default=True)
@@ -141,6 +149,7 @@ def main(
     day_count: int,
     delay_days: float,
     has_contexts: bool,
+    cap_count: int,
     time_scale: float,
     seeds: tuple[int, ...],
     simulation_count: int,
@@ -148,12 +157,12 @@ def main(
 ) -> None:
     comparisons = []
     for seed in seeds:
-        workload = create_workload(store_count, offer_count, day_count, seed, has_contexts)
+        workload = create_workload(store_count, offer_count, day_count, seed, has_contexts, cap_count)
         settings = Settings(seed, redemption_delay_s=delay_days * DAY_S)
         with tempfile.TemporaryDirectory(prefix="fedbandit-agreement-") as directory:
             comparisons.append(compare_campaign(workload, settings, time_scale, simulation_count, Path(directory)))
     print_comparisons(comparisons)
-    write_json(json_path, {"figures": FIGURES, "comparisons": comparisons})
+    write_json(json_path, {"figures": FIGURES + CAP_FIGURES * bool(cap_count), "comparisons": comparisons})
 
 
 if __name__ == "__main__":

@@ -8,13 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.coordinator.admin.schema import ChainTotals, OfferTotals, StoreRecord
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
 from fedbandit.protocol.messages import Acknowledgement
 from fedbandit.protocol.view import Checksum, ViewVersion, compute_checksum
 from fedbandit.simulation.demo import audit
 from fedbandit.simulation.demo.report import format_conclusion
-from fedbandit.simulation.fleet.history import DecisionSummary, StoreHistory, UploadRecord, ViewRecord
+from fedbandit.simulation.fleet.history import CouponCounts, DecisionSummary, StoreHistory, UploadRecord, ViewRecord
 
 COST = 30
 LEARNER_NAMES = ("centralized", "federated", "local-only")
@@ -39,6 +40,8 @@ def build_store(store_id, merged_position):
             ViewRecord(ViewVersion(1, 5), compute_checksum([("tea", 1, 9, 11, -2)]), 0),
             ViewRecord(ViewVersion(1, 7), compute_checksum([("tea", 2, 18, 22, -4)]), 1),
         ],
+        coupons={"tea": CouponCounts(50, 20)},
+        exported_totals={"tea": (50, 20)},
     )
     return audit.StoreEvidence(
         history, StoreRecord(store_id, "north", None, False, 0, True, 1, 1, 1, COST, 0, COST, COST, 1, 100, None)
@@ -54,7 +57,9 @@ def find_failed_checks(evidence):
     return {index for index, result in enumerate(audit.audit_campaign(evidence)) if result.violation_count}
 
 
-TOTALS, MERGED_ONCE, VIEW_ORDER, VIEW_CONTENTS, SINGLE_NOISE, BUDGETS, DECISIONS = range(len(audit.CHECKS))
+TOTALS, MERGED_ONCE, VIEW_ORDER, VIEW_CONTENTS, SINGLE_NOISE, BUDGETS, DECISIONS, EXPORTS, CAPS = range(
+    len(audit.CHECKS) + 1
+)
 
 
 def test_correct_history_passes():
@@ -66,11 +71,11 @@ def test_check_without_a_case_does_not_pass():
         return [result.status for result in audit.audit_campaign(evidence)]
 
     evidence = build_evidence()
-    assert list_statuses(evidence) == ["passed"] * DECISIONS + ["untested"]
+    assert list_statuses(evidence) == ["passed"] * DECISIONS + ["untested", "passed"]
     ledger = replace(evidence.stores[0].ledger, granted_sequence=0, merged_sequence=0, merged_count=0, lifetime_cost=0)
     store = audit.StoreEvidence(StoreHistory("a", DecisionSummary(50, 50, offline_decision_count=5)), ledger)
     evidence = audit.Evidence([store], ChainTotals(1, 9, merged_count=0, totals=[]), COST)
-    assert list_statuses(evidence) == ["untested"] * DECISIONS + ["passed"]
+    assert list_statuses(evidence) == ["untested"] * DECISIONS + ["passed", "untested"]
     assert list_statuses(dataclasses.replace(evidence, totals=build_evidence().totals))[TOTALS] == "failed"
 
 
@@ -126,6 +131,32 @@ def test_each_customer_key_pays_within_the_budget(second_keys, is_violation):
     history = StoreHistory("a", sealed=list(map(encode_message, increments)), key_hashes={1: [1, 2], 2: second_keys})
     evidence = dataclasses.replace(build_evidence(), stores=[audit.StoreEvidence(history, build_store("a", 5).ledger)])
     assert any(audit.check_budgets(evidence)) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("caps", "is_violation"),
+    [
+        ({"print_cap": 100}, False),
+        ({"print_cap": 99}, True),
+        ({"redemption_cap": 36}, False),
+        ({"redemption_cap": 35}, True),
+    ],
+)
+def test_caps_are_checked_against_the_sum_of_all_stores(caps, is_violation):
+    evidence = dataclasses.replace(build_evidence(), offers=(Offer("tea", **caps),))
+    assert find_failed_checks(evidence) == ({CAPS} if is_violation else set())
+
+
+def test_cap_of_an_offer_without_prints_is_untested():
+    evidence = dataclasses.replace(build_evidence(), offers=(Offer("tea"), Offer("milk", print_cap=1)))
+    assert audit.audit_campaign(evidence)[CAPS].status == "untested"
+
+
+@pytest.mark.parametrize("totals", [{}, {"tea": (49, 20)}, {"tea": (50, 21)}, {"tea": (50, 20), "": (0, 1)}])
+def test_wrong_exported_total_fails(totals):
+    evidence = build_evidence()
+    evidence.stores[1].history.exported_totals = totals
+    assert find_failed_checks(evidence) == {EXPORTS}
 
 
 def test_stalled_checkout_fails():

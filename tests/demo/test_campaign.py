@@ -19,7 +19,7 @@ from fedbandit.simulation.fleet.counters import create_shared_counters
 from fedbandit.simulation.fleet.messages import Start
 from fedbandit.simulation.fleet.resources import measure_resources
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import Contexts
+from fedbandit.simulation.workload import Caps, Contexts
 
 START_S = 1_800_000_000.0
 CONFIG = StoreConfig(
@@ -192,3 +192,12 @@ def test_threads_of_12000_stores_fit_the_default_process_limit(tmp_path, monkeyp
     (tasks,) = (each for each in measure_resources(tmp_path) if each.name.startswith("processes"))
     assert 1 + len(started_threads) == tasks.per_store
     assert dataclasses.replace(tasks, available=32_000).max_store_count >= 12_000
+
+
+def test_caps_are_cut_with_the_campaign_and_reach_the_catalogue():
+    workload = generate_workload("caps-weekly", store_count=3)
+    caps = Caps(np.full(workload.offer_count, 7_000.0), np.full(workload.offer_count, np.inf))
+    cut = campaign.plan_campaign("", dataclasses.replace(workload, caps=caps), 9 * DAY_S, 1.0).workload
+    offers = campaign.build_catalogue(cut, START_S, campaign.Conditions()).offers[::60]
+    assert [offer.print_cap for offer in offers] == [7_000, 2_000, None, None]
+    assert {offer.redemption_cap for offer in offers} == {None}

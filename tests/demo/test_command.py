@@ -13,6 +13,7 @@ import psutil
 import pytest
 
 from fedbandit.server.deployment import find_free_ports
+from fedbandit.simulation.retail_chains import RetailChain, generate_retail_chain
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import load_workload, save_workload
 from tests.waiting import wait_for_processes, wait_until
@@ -32,7 +33,7 @@ def start_command(tmp_path, tmp_path_factory):
         processes.append(subprocess.Popen([*FEDBANDIT, *map(str, arguments)], cwd=tmp_path, env=environment, **options))
         return processes[-1]
 
-    start.temporary_directory = environment["TMPDIR"]
+    start.temporary_directory, start.environment = environment["TMPDIR"], environment
     yield start
     for process in processes:
         process.terminate()
@@ -90,6 +91,35 @@ def test_demo_on_three_replicas_keeps_every_promise(start_command, tmp_path):
     without an upload is therefore followed by one with a slower clock.
     """
     assert any(run_demo_and_check_promises(start_command, tmp_path, duration_s) for duration_s in REAL_DURATIONS_S)
+
+
+PLANTED_OVERRUN = """
+from fedbandit.client.quotas.balances import QuotaBalances
+from fedbandit.learning.store.learner import StoreLearner
+
+QuotaBalances.use_private_print = QuotaBalances.has_private_print = lambda *arguments: True
+StoreLearner.set_quotas = lambda *arguments: None
+"""
+"""A `sitecustomize` module with which stores ignore their quotas."""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_planted_bug", [False, True])
+def test_demo_audits_the_caps_of_a_flyer(has_planted_bug, start_command, tmp_path):
+    chain = RetailChain(7, 8, (30_000.0, 60_000.0), 6, 0, has_contexts=True, cap_counts=(2, 1), cap_shares=(0.1, 0.2))
+    save_workload(generate_retail_chain(chain, 0), tmp_path / "flyer.npz")
+    if has_planted_bug:
+        (tmp_path / "sitecustomize.py").write_text(PLANTED_OVERRUN)
+        start_command.environment["PYTHONPATH"] = str(tmp_path)
+    options = ("--workload", "flyer.npz", "--duration", 20, "--json", "result.json")
+    exit_code, output = wait_for_exit(start_command("demo", "--replicas", 1, *options))
+    assert exit_code == has_planted_bug, output
+    result = json.loads((tmp_path / "result.json").read_text())
+    statuses = {check["promise"]: check["status"] for check in result["checks"]}
+    assert (statuses["Caps"], statuses["Bill"]) == ("failed" if has_planted_bug else "passed", "passed")
+    deliveries = {name: figures["max_print_delivery"] for name, figures in result["learners"].items()}
+    assert (deliveries.pop("federated") > 1) == has_planted_bug
+    assert all(0.9 < delivery <= 1 for delivery in deliveries.values())
 
 
 @pytest.mark.slow

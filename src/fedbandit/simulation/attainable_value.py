@@ -55,6 +55,11 @@ class Settlement(NamedTuple):
         return statistics
 
 
+def describe_deliveries(statistics: dict[str, float]) -> str:
+    parts = (f"{statistics[f'max_{kind}_delivery']:.3f} of a {kind} cap" for kind in ("print", "redemption"))
+    return f"at most {' and '.join(parts)}"
+
+
 @compile_kernel
 def _allocate_period(period: _Period, prices: FloatArray, usage: FloatArray, store_values: FloatArray) -> None:
     """Add the use of the best decisions at `prices`, and by store their value net of the prices and the prices."""

@@ -88,6 +88,7 @@ RETAIL_CHAINS = {
     "caps": _CAPS,
     "caps-small": replace(_CAPS, cap_shares=(0.005, 0.05)),
     "caps-weekly": replace(_CAPS, new_offers_per_week=60, cap_counts=(16, 16)),
+    "flyer": RetailChain(7, 150, (15_000.0, 45_000.0), 20, 0, has_contexts=True, cap_counts=(2, 2)),
     "caps-no-contexts": replace(_CAPS, has_contexts=False, new_offers_per_week=60, cap_counts=(2, 2)),
 }
 

@@ -17,6 +17,7 @@ from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_STORE_COUNT
 from fedbandit.replication.configuration import is_etcd_available
+from fedbandit.simulation.attainable_value import describe_deliveries
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
 from fedbandit.simulation.demo import campaign as planning
 from fedbandit.simulation.demo.charts import format_duration
@@ -219,6 +220,9 @@ def _print_result(result: DemoResult) -> None:
             for name, figures in result.learners.items()
         ),
     )
+    for name, figures in result.learners.items():
+        if "max_print_delivery" in figures:
+            click.echo(f"{name} delivered {describe_deliveries(figures)}.")
     click.echo()
     for check in result.checks:
         status = check.status if check.status == "passed" else check.status.upper()

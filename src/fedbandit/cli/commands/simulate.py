@@ -14,6 +14,7 @@ import click
 
 from fedbandit.coordinator.admin.formatting import format_number
 from fedbandit.protocol.errors import InputError
+from fedbandit.simulation.attainable_value import describe_deliveries
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
 from fedbandit.simulation.engine import Settings, run_learner, summarize_sample
 from fedbandit.simulation.learners import list_learner_names, load_learner_factory
@@ -52,8 +53,7 @@ def format_summary(name: str, summary: dict[str, float]) -> str:
         f"{format_number(summary['worst_decile_value_lost_percent'], 3):>13}%{summary['run_time_s']:>8.1f} s"
     )
     if "max_print_delivery" in summary:
-        deliveries = (f"{summary[f'max_{kind}_delivery']:.3f} of a {kind} cap" for kind in ("print", "redemption"))
-        row += f"  (at most {' and '.join(deliveries)})"
+        row += f"  ({describe_deliveries(summary)})"
     if "sampled_store_count" not in summary:
         return row
     error = format_number(summary["sampling_error_percent"], 3)

@@ -1,4 +1,4 @@
-"""Checks the promises P1 to P4: what the stores sealed, sent and saw against what the coordinator holds.
+"""Checks the promises P1 to P4, the caps and the totals: what the stores did against what the system holds.
 
 Each check yields one message for each violation. All comparisons are between integers or bytes.
 """
@@ -12,14 +12,17 @@ from functools import cached_property
 from typing import Literal, NamedTuple
 
 from fedbandit.coordinator.admin.schema import ChainTotals, StoreRecord
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.messages import Acknowledgement
 from fedbandit.protocol.view import Checksum, ViewVersion, compute_checksum
 from fedbandit.simulation.cohort_audit import CohortAudit
-from fedbandit.simulation.fleet.history import StoreHistory
+from fedbandit.simulation.fleet.history import CouponCounts, StoreHistory
 
 MAX_EXAMPLE_COUNT = 5
+MAX_REDEMPTION_DELIVERY, REDEMPTION_SLACK = 1.05, 3
+"""A redemption cap is paced and not enforced. The slack is for shared decisions, which a tiny cap cannot absorb."""
 TOTAL_COLUMNS = ("increment_count", "decision_count", "noised_count", "noised_sum")
 
 
@@ -57,6 +60,18 @@ class Evidence:
     totals: ChainTotals
     budget_limit: int
     cohort_audit: CohortAudit | None = None
+    offers: tuple[Offer, ...] = ()
+
+    @cached_property
+    def coupons(self) -> defaultdict[str, CouponCounts]:
+        """By offer ID, the sums over all terminals."""
+        sums: defaultdict[str, CouponCounts] = defaultdict(CouponCounts)
+        for store in self.stores:
+            for offer_id, counts in store.history.coupons.items():
+                sums[offer_id].prints += counts.prints
+                sums[offer_id].redemptions += counts.redemptions
+                sums[offer_id].rate_sum += counts.rate_sum
+        return sums
 
 
 def check_totals(evidence: Evidence) -> Iterator[str]:
@@ -152,7 +167,7 @@ def check_budgets(evidence: Evidence) -> Iterator[str]:
 
 def check_decisions(store: StoreEvidence) -> Iterator[str]:
     summary = store.history.decisions
-    if summary.decision_count != summary.checkout_count:
+    if summary.decision_count + summary.exhausted_count != summary.checkout_count:
         yield f"only {summary.decision_count} of {summary.checkout_count} checkouts got an offer"
     if summary.blocking_request_count:
         yield f"made {summary.blocking_request_count} requests within calls on the decision path"
@@ -160,6 +175,22 @@ def check_decisions(store: StoreEvidence) -> Iterator[str]:
         yield f"a checkout stalled for {summary.max_stall_s:.1f} s, apart from waiting for a core"
     if summary.understated_age_count:
         yield f"{summary.understated_age_count} offline decisions reported a view age below the outage's duration"
+
+
+def check_exported_totals(store: StoreEvidence) -> Iterator[str]:
+    expected = {offer_id: (each.prints, each.redemptions) for offer_id, each in store.history.coupons.items()}
+    for offer_id in sorted(expected | store.history.exported_totals):
+        if (actual := store.history.exported_totals.get(offer_id)) != expected.get(offer_id):
+            yield f"exported (prints, redemptions) {actual} for {offer_id!r}; its terminal had {expected.get(offer_id)}"
+
+
+def check_caps(evidence: Evidence) -> Iterator[str]:
+    for offer in evidence.offers:
+        counts, cap = evidence.coupons[offer.offer_id], offer.redemption_cap
+        if offer.print_cap is not None and counts.prints > offer.print_cap:
+            yield f"{offer.offer_id} was printed {counts.prints} times; its print_cap is {offer.print_cap}"
+        if cap is not None and counts.redemptions > MAX_REDEMPTION_DELIVERY * cap + REDEMPTION_SLACK:
+            yield f"{offer.offer_id} was redeemed {counts.redemptions} times; its redemption_cap is {cap}"
 
 
 def _apply_to_stores(check: Callable[[StoreEvidence], Iterator[str]]) -> Callable[[Evidence], Iterator[str]]:
@@ -172,6 +203,14 @@ def _count_increments(evidence: Evidence) -> int:
 
 def _count_offline_decisions(evidence: Evidence) -> int:
     return sum(store.history.decisions.offline_decision_count for store in evidence.stores)
+
+
+def _count_prints(evidence: Evidence) -> int:
+    return sum(counts.prints for counts in evidence.coupons.values())
+
+
+def _count_capped_prints(evidence: Evidence) -> int:
+    return sum(evidence.coupons[offer.offer_id].prints for offer in evidence.offers if offer.has_cap)
 
 
 class Check(NamedTuple):
@@ -195,7 +234,13 @@ CHECKS = [
         _apply_to_stores(check_decisions),
         _count_offline_decisions,
     ),
+    Check(
+        "Bill", "Exported totals equal the terminals' counts", _apply_to_stores(check_exported_totals), _count_prints
+    ),
 ]
+CAP_CHECK = Check(
+    "Caps", "No offer exceeds its print cap, or its redemption cap by 5%", check_caps, _count_capped_prints
+)
 
 
 @dataclass(frozen=True)
@@ -214,7 +259,7 @@ def _run_check(check: Check, evidence: Evidence) -> CheckResult:
 
 
 def audit_campaign(evidence: Evidence) -> list[CheckResult]:
-    checks = list(CHECKS)
+    checks = [*CHECKS, CAP_CHECK] if any(offer.has_cap for offer in evidence.offers) else list(CHECKS)
     if (cohorts := evidence.cohort_audit) is not None:
         checks.append(Check("P3", "Cohorts are disjoint, and noised by both parties", lambda _: cohorts.violations))
     return [_run_check(check, evidence) for check in checks]

@@ -1,17 +1,21 @@
 """Chooses the stores, the horizon, the clock's speed and the faults of a demo."""
 
 import dataclasses
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.limits import MAX_CAP
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE, get_outcome_window_s
 from fedbandit.simulation.fleet.messages import ContextTable, StorePlan
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import Workload
+from fedbandit.simulation.workload import Caps, Workload
 
 DEFAULT_WORKLOAD_NAME = "launch-day"
 DEFAULT_DURATION_S = 90.0
@@ -115,6 +119,25 @@ def _find_regional_outage(workload: Workload, min_store_count: int) -> Interval 
     return next((Interval(*row.tolist()) for row in intervals[counts >= min_store_count]), None)
 
 
+def count_chain_checkouts(workload: Workload, times_s: FloatArray | float) -> FloatArray:
+    """Return the expected checkouts of all stores before each of `times_s`."""
+    hours = np.arange(math.ceil(workload.duration_s / HOUR_S) + 1)
+    zone_rates = np.bincount(workload.time_zone, workload.peak_decisions_per_s, len(workload.traffic_profile))
+    counts = HOUR_S * (zone_rates @ workload.traffic_profile).take(hours[:-1], mode="wrap")
+    return np.asarray(np.interp(times_s, hours * HOUR_S, np.append(0.0, counts.cumsum())))
+
+
+def _cut_caps(workload: Workload, horizon_s: float) -> Caps | None:
+    """Return the caps for the share of each offer's checkouts before `horizon_s`. An offer without any has none."""
+    if workload.caps is None:
+        return None
+    periods_s = np.array([workload.offer_start_s, workload.offer_end_s])
+    counts = count_chain_checkouts(workload, np.clip(periods_s, 0, workload.duration_s))
+    whole, kept = counts[1] - counts[0], np.minimum(counts[1], count_chain_checkouts(workload, horizon_s)) - counts[0]
+    caps = np.where(kept > 0, workload.caps.scale_caps(kept / np.maximum(whole, 1e-300)), np.inf)
+    return Caps(*caps) if np.isfinite(caps).any() else None
+
+
 def plan_campaign(
     name: str,
     workload: Workload,
@@ -122,12 +145,12 @@ def plan_campaign(
     time_scale: float,
     outage_percent: tuple[float, float] | None = None,
 ) -> Campaign:
-    """Cut `workload` to the horizon, and add an outage of a third of the stores.
+    """Cut `workload` and its caps to the horizon, and add an outage of a third of the stores.
 
     Without `outage_percent`, a workload that already has such an outage keeps its own.
     """
     horizon_s = min(workload.duration_s, real_duration_s * time_scale)
-    workload = dataclasses.replace(workload, duration_s=horizon_s)
+    workload = dataclasses.replace(workload, duration_s=horizon_s, caps=_cut_caps(workload, horizon_s))
     region_size = max(1, workload.store_count // 3)
     regional_outage = None if outage_percent else _find_regional_outage(workload, region_size)
     if regional_outage is None:
@@ -142,6 +165,8 @@ def build_catalogue(workload: Workload, start_s: float, conditions: Conditions) 
     offers = []
     for index, value in enumerate(workload.offer_value.tolist()):
         begin_s, end_s = np.clip([workload.offer_start_s[index], workload.offer_end_s[index]], 0, workload.duration_s)
+        caps = [int(min(each[index], MAX_CAP)) if each[index] < math.inf else None for each in workload.caps or ()]
+        print_cap, redemption_cap = caps or (None, None)
         offers.append(
             Offer(
                 f"offer-{index}",
@@ -150,6 +175,8 @@ def build_catalogue(workload: Workload, start_s: float, conditions: Conditions) 
                 end_s=start_s + float(end_s) if begin_s < end_s < workload.duration_s else None,
                 outcome_window_s=get_outcome_window_s(conditions.redemption_delay_s),
                 is_paused=bool(begin_s >= end_s),
+                print_cap=print_cap,
+                redemption_cap=redemption_cap,
             )
         )
     return Catalogue(tuple(offers), start_s, start_s + workload.duration_s)

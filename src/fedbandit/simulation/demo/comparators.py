@@ -14,7 +14,7 @@ from fedbandit.protocol.errors import FedbanditError
 from fedbandit.protocol.host_tuning import lower_priority
 from fedbandit.replication.processes import start_process
 from fedbandit.simulation.demo.campaign import Conditions
-from fedbandit.simulation.engine import Settings, summarize_regret
+from fedbandit.simulation.engine import Result, Settings, summarize_regret
 from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.workload import Workload, load_workload, save_workload
 
@@ -28,6 +28,13 @@ class LearnerOutcome:
     curve_time_s: list[float]
     curve_regret_per_store: list[float]
     best_value_per_store: float
+
+    @classmethod
+    def create(cls, result: Result) -> "LearnerOutcome":
+        figures = summarize_regret(result.regret, result.best_value)
+        figures |= {name: value for name, value in result.statistics.items() if name.endswith("_delivery")}
+        curve = result.curve_time_s.tolist(), result.curve_regret_per_store.tolist()
+        return cls(figures, *curve, float(result.best_value.mean()))
 
     def scale_regret(self, best_value_per_store: float) -> "LearnerOutcome":
         """Return the outcome on checkouts of another total value. The share of the value that is lost stays."""
@@ -65,10 +72,7 @@ def start_comparators(
 
 
 def simulate_comparator(workload: Workload, name: str, conditions: Conditions) -> LearnerOutcome:
-    result = simulate_learner(workload, name, Settings(**asdict(conditions)))
-    figures = summarize_regret(result.regret, result.best_value)
-    curve = result.curve_time_s.tolist(), result.curve_regret_per_store.tolist()
-    return LearnerOutcome(figures, *curve, float(result.best_value.mean()))
+    return LearnerOutcome.create(simulate_learner(workload, name, Settings(**asdict(conditions))))
 
 
 def print_outcomes(workload_path: Path, conditions: Conditions) -> None:

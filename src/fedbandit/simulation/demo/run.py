@@ -17,6 +17,7 @@ from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregato
 from fedbandit.coordinator.operator_changes.changes import SetCampaign, UpsertOffers
 from fedbandit.privacy.budget import convert_to_nanoepsilon
 from fedbandit.protocol.aggregation import AggregatorLink
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.server.deployment import PORTS_PER_REPLICA, ClusterOptions
@@ -140,7 +141,7 @@ class CampaignRun:
                 sealed = {digest: item for store in stores for digest, item in store.sealed_increments.items()}
                 cohort_audit = audit_cohorts(list(read_cohorts(connection)), sealed, aggregator.private_key)
                 stores = [dataclasses.replace(store, contributions=cohort_audit.contributions) for store in stores]
-            return Evidence(stores, admin.get_totals(), budget_limit, cohort_audit)
+            return Evidence(stores, admin.get_totals(), budget_limit, cohort_audit, self._offers)
 
     def _create_deployment(self, directory: Path, link: AggregatorLink | None) -> Deployment:
         setup = self._setup
@@ -187,6 +188,7 @@ class CampaignRun:
         delay_s = START_DELAY_S + open_s * workload.store_count
         self._start_s = clock.get_time_s() + delay_s * clock.scale
         catalogue = build_catalogue(workload, self._start_s, self._setup.conditions)
+        self._offers: tuple[Offer, ...] = catalogue.offers
         admin.submit_change(SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s))
         admin.submit_change(UpsertOffers(catalogue.offers))
         self._fleet.start_campaign(Start(clock.scale, clock.origin_s, self._start_s, workload.duration_s, catalogue))

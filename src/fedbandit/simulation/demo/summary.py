@@ -3,27 +3,32 @@
 import numpy as np
 
 from fedbandit.simulation.demo.audit import Evidence, audit_campaign
-from fedbandit.simulation.demo.campaign import Campaign, Interval
+from fedbandit.simulation.demo.campaign import Campaign, Interval, count_chain_checkouts
 from fedbandit.simulation.demo.comparators import LearnerOutcome
 from fedbandit.simulation.demo.result import DemoResult, RegretCurve
 from fedbandit.simulation.demo.run import Setup
 from fedbandit.simulation.demo.timeline import Sample, compute_quantiles
-from fedbandit.simulation.engine import summarize_regret
-from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, DecisionSummary, StoreHistory
+from fedbandit.simulation.engine import Result, apply_caps
+from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, StoreHistory
+from fedbandit.simulation.workload import Workload
 
 UPLOAD_BIN_COUNT = 72
 BACKLOG_WINDOW_REAL_S = 10.0
 
 
-def _summarize_fleet(decisions: list[DecisionSummary], duration_s: float) -> LearnerOutcome:
+def _summarize_fleet(evidence: Evidence, workload: Workload) -> LearnerOutcome:
+    decisions = [store.history.decisions for store in evidence.stores]
     regret_by_bucket = np.array([summary.regret_by_bucket for summary in decisions])
     best_values = np.array([summary.best_value for summary in decisions])
-    return LearnerOutcome(
-        summarize_regret(regret_by_bucket.sum(axis=1), best_values),
-        np.linspace(0, duration_s, REGRET_BUCKET_COUNT + 1).tolist(),
-        [0.0, *regret_by_bucket.mean(axis=0).cumsum().tolist()],
-        float(best_values.mean()),
-    )
+    times_s = np.linspace(0, workload.duration_s, REGRET_BUCKET_COUNT + 1)
+    curve = np.append(0.0, regret_by_bucket.mean(axis=0).cumsum())
+    result = Result(regret_by_bucket.sum(axis=1), best_values, times_s, curve, {}, 0 * best_values)
+    if workload.caps is not None:
+        coupons = [evidence.coupons[offer.offer_id] for offer in evidence.offers]
+        usage = np.array([(each.prints, each.rate_sum) for each in coupons], float).T
+        progress = count_chain_checkouts(workload, times_s)
+        result = apply_caps(workload, result, usage, progress, np.ones((1, workload.offer_count), bool))
+    return LearnerOutcome.create(result)
 
 
 def _count_uploads(histories: list[StoreHistory], duration_s: float) -> list[int]:
@@ -57,7 +62,7 @@ def summarize_campaign(
     duration_s = campaign.workload.duration_s
     histories = [store.history for store in evidence.stores]
     decisions = [history.decisions for history in histories]
-    outcomes = {"federated": (fleet := _summarize_fleet(decisions, duration_s))}
+    outcomes = {"federated": (fleet := _summarize_fleet(evidence, campaign.workload))}
     # The simulator draws its own checkouts, whose number differs from the fleet's by chance.
     outcomes |= {name: outcome.scale_regret(fleet.best_value_per_store) for name, outcome in comparators.items()}
     checks = audit_campaign(evidence)

@@ -46,6 +46,7 @@ class Period:
         self.start_s, self.end_s, self.decisions_per_s = start_s, end_s, decisions_per_s
         self._offers, self._rates, self._contexts = offers, rates, contexts
         self.offer_indexes = {offer.offer_id: index for index, offer in enumerate(offers) if offer.is_active(start_s)}
+        self.has_uncapped_offer = not all(offers[index].has_cap for index in self.offer_indexes.values())
         indexes = list(self.offer_indexes.values())
         if contexts is None:
             best_value = max((rates[index] * offers[index].value for index in indexes), default=0.0)

@@ -48,6 +48,16 @@ class DecisionSummary(msgspec.Struct, array_like=True):
     shared_decision_count: int = 0
     cpu_time_s: float = 0.0
     """Of the whole process, from the start of the campaign until its end."""
+    exhausted_count: int = 0
+    """Checkouts without an offer at a time when every active offer had a cap."""
+
+
+class CouponCounts(msgspec.Struct, array_like=True, gc=False):
+    """Of one offer, as the terminal counts them. `rate_sum` is the expected number of redemptions of the prints."""
+
+    prints: int = 0
+    redemptions: int = 0
+    rate_sum: float = 0.0
 
 
 class StoreHistory(msgspec.Struct, array_like=True):
@@ -62,3 +72,6 @@ class StoreHistory(msgspec.Struct, array_like=True):
     key_hashes: dict[int, list[int]] = {}
     """By sequence number, the customer keys whose decisions each increment holds. They are simulated customers."""
     timings: StoreTimings = msgspec.field(default_factory=StoreTimings)
+    coupons: dict[str, CouponCounts] = {}
+    exported_totals: dict[str, tuple[int, int]] = {}
+    """By offer ID, the prints and redemptions that `fedbandit coupons totals` exports at the end."""

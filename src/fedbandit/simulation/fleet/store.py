@@ -12,7 +12,9 @@ import msgspec
 import numpy as np
 
 from fedbandit.client.budget.audit import read_increments
+from fedbandit.client.coupons.totals_files import read_store_rows
 from fedbandit.client.http.transport import Transport
+from fedbandit.client.results import OutcomeResult
 from fedbandit.client.storage.database import Database
 from fedbandit.client.storage.records import Records
 from fedbandit.client.store_client import StoreClient
@@ -32,7 +34,7 @@ from fedbandit.simulation.fleet.checkouts import (
     generate_checkout_times,
     generate_periods,
 )
-from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, StoreHistory
+from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, CouponCounts, StoreHistory
 from fedbandit.simulation.fleet.link import SimulatedLink
 from fedbandit.simulation.fleet.messages import ContextTable, Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
@@ -110,7 +112,7 @@ class SimulatedStore:
         self._cursor = CheckoutCursor(start.start_s)
         self._random_source = random.Random(plan.seed)
         self._customers = StoreCustomers(plan.checkouts_per_day, plan.keyed_share, plan.seed)
-        self._delayed_redemptions: list[tuple[float, str]] = []  # A heap of report times and decision IDs.
+        self._delayed_redemptions: list[tuple[float, str, CouponCounts]] = []  # A heap by report time.
         self._recorder = Recorder(StoreHistory(plan.config.store_id), start.start_s)
         self._summary, self._timings = self._recorder.history.decisions, self._recorder.history.timings
         self._link = SimulatedLink(transport, self._recorder, plan, start, self._cursor)
@@ -131,6 +133,10 @@ class SimulatedStore:
         self._recorder.record_milestone("closed", self._clock.get_time_s())
         self._summary.max_call_duration_s = max(self._stall_meter.max_duration_s, self._status_meter.max_duration_s)
         self._recorder.history.sealed = [sealed.sealed_bytes for sealed in read_increments(state_directory)]
+        totals = self._recorder.history.exported_totals
+        for row in read_store_rows(self._config.store_id, state_directory):
+            prints, redemptions = totals.get(row.offer_id or "", (0, 0))
+            totals[row.offer_id or ""] = prints + row.prints, redemptions + row.redemptions
         return self._recorder.history
 
     def _serve_batches(self) -> None:
@@ -197,6 +203,7 @@ class SimulatedStore:
         )
         self._timings.count_decision(self._stall_meter.last_duration_s)
         if decision.decision_id is None or decision.offer_id is None:
+            summary.exhausted_count += not period.has_uncapped_offer
             return 0.0
         summary.decision_count += 1
         view_version = decision.view_version or ViewVersion(0, 0)
@@ -208,21 +215,27 @@ class SimulatedStore:
                 min_age_s = time_s - failing_since_s - AGE_TOLERANCE_S
                 summary.understated_age_count += decision.view_age_s is None or decision.view_age_s < min_age_s
         rate, expected_value = period.get_rate_and_value(decision.offer_id, context)
-        self._report_outcome(decision.decision_id, self._random_source.random() < rate * customer.rate_factor, time_s)
+        rate, coupons = min(rate * customer.rate_factor, 1.0), self._recorder.history.coupons
+        counts = coupons.get(decision.offer_id) or coupons.setdefault(decision.offer_id, CouponCounts())
+        counts.prints += 1
+        counts.rate_sum += rate
+        self._report_outcome(decision.decision_id, self._random_source.random() < rate, time_s, counts)
         return expected_value
 
-    def _report_outcome(self, decision_id: str, is_redeemed: bool, time_s: float) -> None:
+    def _report_outcome(self, decision_id: str, is_redeemed: bool, time_s: float, counts: CouponCounts) -> None:
         if not self._plan.redemption_delay_s:
             self._stall_meter.run_call(self._client.record_outcome, decision_id, redeemed=is_redeemed)
+            counts.redemptions += is_redeemed
         elif is_redeemed:
             delay_s = draw_redemption_delay_s(self._plan.redemption_delay_s, self._random_source)
-            heapq.heappush(self._delayed_redemptions, (time_s + delay_s, decision_id))
+            heapq.heappush(self._delayed_redemptions, (time_s + delay_s, decision_id, counts))
 
     def _generate_redemptions(self, end_s: float) -> Iterator[float]:
         while self._delayed_redemptions and self._delayed_redemptions[0][0] <= end_s:
-            report_time_s, decision_id = heapq.heappop(self._delayed_redemptions)
+            report_time_s, decision_id, counts = heapq.heappop(self._delayed_redemptions)
             yield report_time_s
-            self._stall_meter.run_call(self._client.record_outcome, decision_id, redeemed=True)
+            result = self._stall_meter.run_call(self._client.record_outcome, decision_id, redeemed=True)
+            counts.redemptions += result is OutcomeResult.RECORDED  # A very late one finds its decision expired.
 
     def _record_stall(self, stall_s: float) -> None:
         self._summary.max_stall_s = max(self._summary.max_stall_s, stall_s)

@@ -1,4 +1,6 @@
-"""`local-only`: the real store learner, never given a view."""
+"""`local-only`: the real store learner, never given a view. It gets its quotas of caps during outages too."""
+
+from dataclasses import replace
 
 from fedbandit.simulation.engine import Learner, Settings, Step
 from fedbandit.simulation.population import StorePopulation
@@ -10,7 +12,7 @@ class LocalOnlyLearner(Learner):
         self._population = StorePopulation(campaign, settings)
 
     def run_step(self, step: Step) -> None:
-        self._population.run_private_decisions(step)
+        self._population.run_private_decisions(replace(step, online=step.online | True))
 
 
 create_learner = LocalOnlyLearner
