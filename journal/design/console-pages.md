@@ -22,8 +22,8 @@ Wrong guesses:
 
 - That the declared sizes bound the work. `ZipFile.read` decompresses up to 1 GiB before it truncates, so the parts are
   copied with bounded reads.
-- That 32 MiB bound the time. Empty XML elements compress 1,000 times, and a test with 1.8 million of them ran for 30 s. The
-  limits on the ratio and on the tags now refuse both of its files before they are parsed.
+- That 32 MiB bound the time. Empty XML elements compress 1,000 times, and two files with 1.8 million of them took 31 s,
+  one under tracemalloc. The limits on the ratio and on the tags now refuse both before they are parsed.
 - That a formula has a result or none. XlsxWriter stores 0, and asks for a calculation at the next load.
 
 Variants of one flyer, as people and programs save it: of 67 workbooks, 42 gave the same offers, 12 were refused with their

@@ -269,6 +269,13 @@ def test_stopped_parser_blocks_no_upload_and_its_death_is_reported(chain):
     assert "1 added" in upload_flyer(chain, b"offer_id,name,value\nnext,Next,1\n").text
 
 
+def test_command_line_imports_one_sheet_of_a_workbook(chain):
+    sheets = {name: [["offer_id", "name", "value"], [Styled(8, "000"), name, 1.234]] for name in ("March", "April")}
+    (path := chain.directory / "flyer.xlsx").write_bytes(write_workbook(sheets))
+    assert "1 added" in chain.run_command("offers", "import", path, "--sheet", "April")
+    assert (find_offer(chain, "008").name, find_offer(chain, "008").value) == ("April", 1.234)
+
+
 def parse_body(body, content_type):
     return forms.parse_form(HttpRequest("POST", "/", "", b"", body, headers={"content-type": content_type}))
 
