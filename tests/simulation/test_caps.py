@@ -9,7 +9,7 @@ from click.testing import CliRunner
 from scipy.optimize import linprog
 
 from fedbandit.cli.main import main
-from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.attainable_value import compute_attainable_values, compute_demand
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret
@@ -103,3 +103,10 @@ def test_caps_are_validated_dropped_if_infinite_and_scaled_with_the_stores():
     assert build_workload(arrays | dict.fromkeys(Caps._fields, np.full(6, np.inf))).caps is None
     share = workload.checkouts_per_day[:5].sum() / workload.checkouts_per_day.sum()
     np.testing.assert_allclose(workload.select_first_stores(5).caps, share * np.array(workload.caps), atol=0.5)
+
+
+def test_small_redemption_cap_holds_with_late_redemptions():
+    workload = generate_retail_chain(replace(CHAIN, store_count=200, day_count=8, checkouts_per_day=(80.0, 200.0)), 2)
+    workload = set_caps(workload, redemptions={int(compute_demand(workload)[1].argmax()): 800})
+    result = simulate_learner(workload, "local-only", replace(SETTINGS, redemption_delay_s=DAY_S))
+    assert 0.85 < result.statistics["max_redemption_delivery"] < 1.1  # Its deviation is 4%.

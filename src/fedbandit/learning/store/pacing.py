@@ -1,8 +1,8 @@
-"""How a store spends its quota of a capped offer. docs/learning.md states the rule.
+"""How a store spends its quota of a capped offer. docs/caps.md states the rule.
 
-The offer's score is multiplied by a pace between 0 and 1, which is one minus its price as a share of the score. The
-pace depends only on the share of the quota that is left over the share of the time that is left. That ratio stays
-constant exactly when the rest is spent evenly, so every price at which use keeps up with time ends at the quota.
+The offer's score is multiplied by a pace, which is one minus its price as a share of the score. The pace follows the
+share of the quota that is left over the share of the time that is left. That ratio stays constant exactly when the
+rest is spent evenly, so every price at which use keeps up with time ends at the quota.
 
 Invariant: the use of a quota is private, and the limits of shared decisions do not depend on it.
 
@@ -34,9 +34,9 @@ class PacingParameters(NamedTuple):
     """A tuple, because compiled code cannot see a changed global."""
 
     min_ratio: float = 0.4  # At which the pace reaches 0, so that an offer without rivals is spread over its time too.
-    boost: float = 0.25  # What a store that is just short of its quota adds to the pace.
+    boost: float = 0.5  # What a store that is just short of its quota adds to the pace.
     full_boost_shortfall: float = 0.2  # Of the inverse ratio, from which it adds all of that.
-    count_margin: float = 1.3  # The redemptions that count as used for the chance in the open ones.
+    count_margin: float = 1.15  # The redemptions that count as used for the chance in the open ones.
     rate_margin: float = 1.5  # The standard deviations by which their rate is raised while no report confirms it.
 
 
@@ -100,7 +100,11 @@ def compute_time_share(end_s: Number, duration_s: Number, now_s: Number) -> Numb
 
 
 def compute_pace(quota: Number, use: Number, time_share: Number, parameters: PacingParameters) -> Number:
-    """Return 1 for a store that is not ahead of its schedule, and 0 once `use` has reached `quota`."""
+    """Return 1 for a store that is on its schedule, less for one that is ahead, and 0 once `use` has reached `quota`.
+
+    A store that is behind may underrate the offer, so it gets more than 1. That fades with its delivery so far, so a
+    quota far above the demand changes no decision.
+    """
     ratio = clip_negative(quota - use) / (quota + _MIN_SHARE) / (time_share + _MIN_SHARE)
     root = clip_negative(1.0 - clip_negative(1.0 - ratio) / (1.0 - parameters.min_ratio))
     shortfall = clip_share((1.0 - 1.0 / (ratio + _MIN_SHARE)) / parameters.full_boost_shortfall)
@@ -120,8 +124,8 @@ def estimate_redemptions(
 ) -> Number:
     """Return the use of a redemption quota: the reported redemptions, the expected open ones, and a margin.
 
-    The first two arguments are those of `count_redemptions`, and the others are rows of the index table. A store can
-    print more after too few reports, but nothing undoes too many. The margin offsets that bias of a small quota.
+    The first two arguments are the results of `count_redemptions`, and the others are rows of the index table. A store
+    can print more after too few reports, but nothing undoes too many. The margins offset that bias.
     """
     size = successes + new_redeemed
     rate = size / (trials + maturity * new_count)
