@@ -6,46 +6,52 @@ The server does the same work as for a store, because the ClientHello is that of
 
 import hmac
 import ssl
-from hashlib import sha384
+from collections.abc import Callable
+from hashlib import sha256, sha384
 
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
-_BLOCK_BYTES = 128
-_ZEROS = bytes(48)
-_EMPTY_HASH = sha384().digest()
-_CIPHER_SUITE = b"\x13\x02"  # TLS_AES_256_GCM_SHA384
 _KEY_SHARE_HEADER = b"\x00\x17\x00\x41"  # secp256r1, 65 bytes
 _POINT_BYTES = 65
 _RECORD_HEADER_BYTES = 5
 _TAG_BYTES = 16
 _CHANGE_CIPHER_SPEC, _ALERT, _HANDSHAKE, _APPLICATION_DATA = range(20, 24)
 _CHANGE_CIPHER_SPEC_RECORD = b"\x14\x03\x03\x00\x01\x01"
-_FINISHED_HEADER = b"\x14\x00\x00\x30"
 
 
-def _compute_hmac(key: bytes, message: bytes) -> bytes:
-    """RFC 2104, for a key of at most one block. OpenSSL 3.0 takes three times as long, to look up the algorithm."""
-    key = key.ljust(_BLOCK_BYTES, b"\0")
-    return sha384(key.translate(hmac.trans_5C) + sha384(key.translate(hmac.trans_36) + message).digest()).digest()
+class _CipherSuite:
+    """AES-GCM with keys of `key_bytes`, and the key schedule of `create_hash`."""
+
+    def __init__(self, create_hash: Callable, key_bytes: int) -> None:
+        empty = create_hash()
+        self.create_hash, self.key_bytes, self.zeros = create_hash, key_bytes, bytes(empty.digest_size)
+        self.finished_header = b"\x14" + empty.digest_size.to_bytes(3)
+        self._block_bytes, self._empty_hash = empty.block_size, empty.digest()
+        self.early_secret = self.compute_hmac(self.zeros, self.zeros)
+
+    def compute_hmac(self, key: bytes, message: bytes) -> bytes:
+        """RFC 2104, for a key of at most one block. OpenSSL 3.0 takes three times as long, to look up the algorithm."""
+        key = key.ljust(self._block_bytes, b"\0")
+        inner = self.create_hash(key.translate(hmac.trans_36) + message).digest()
+        return self.create_hash(key.translate(hmac.trans_5C) + inner).digest()
+
+    def expand_label(self, secret: bytes, label: bytes, context: bytes = b"", length: int = 0) -> bytes:
+        length = length or len(self.zeros)
+        info = b"\0%c%ctls13 %s%c%s\1" % (length, len(label) + 6, label, len(context), context)
+        return self.compute_hmac(secret, info)[:length]
+
+    def derive_next_secret(self, secret: bytes, key_material: bytes) -> bytes:
+        return self.compute_hmac(self.expand_label(secret, b"derived", self._empty_hash), key_material)
 
 
-def _expand_label(secret: bytes, label: bytes, context: bytes = b"", length: int = len(_ZEROS)) -> bytes:
-    info = b"\0%c%ctls13 %s%c%s\1" % (length, len(label) + 6, label, len(context), context)
-    return _compute_hmac(secret, info)[:length]
-
-
-def _derive_next_secret(secret: bytes, key_material: bytes) -> bytes:
-    return _compute_hmac(_expand_label(secret, b"derived", _EMPTY_HASH), key_material)
+_CIPHER_SUITES = {b"\x13\x01": _CipherSuite(sha256, 16), b"\x13\x02": _CipherSuite(sha384, 32)}
 
 
 def _find_point(hello: bytes) -> slice:
     start = hello.rindex(_KEY_SHARE_HEADER) + len(_KEY_SHARE_HEADER)
     return slice(start, start + _POINT_BYTES)
-
-
-_EARLY_SECRET = _compute_hmac(_ZEROS, _ZEROS)
 
 
 class ClientHello:
@@ -68,10 +74,10 @@ class ClientHello:
 class _RecordCipher:
     """One direction of a connection, under one traffic secret."""
 
-    def __init__(self, secret: bytes) -> None:
+    def __init__(self, suite: _CipherSuite, secret: bytes) -> None:
         self.secret = secret
-        self._cipher = AESGCM(_expand_label(secret, b"key", length=32))
-        self._iv = int.from_bytes(_expand_label(secret, b"iv", length=12))
+        self._cipher = AESGCM(suite.expand_label(secret, b"key", length=suite.key_bytes))
+        self._iv = int.from_bytes(suite.expand_label(secret, b"iv", length=12))
         self._record_count = 0
 
     def encrypt_record(self, content_type: int, content: bytes) -> bytes:
@@ -118,7 +124,7 @@ class TlsSession:
                 data += content
             elif content_type == _HANDSHAKE and not self.finished_records:
                 self._transcript += content
-                if content[: -len(_ZEROS)].endswith(_FINISHED_HEADER):
+                if content[: -len(self._suite.zeros)].endswith(self._suite.finished_header):
                     self._start_application_keys()
             elif content_type == _ALERT and not data:
                 raise ConnectionResetError(f"the server sent the TLS alert {content[1]}")
@@ -127,24 +133,29 @@ class TlsSession:
 
     def _start_handshake_keys(self, server_hello: bytes) -> None:
         cipher_suite = server_hello[39 + server_hello[38] :][:2]  # After the random bytes and the session ID.
-        if cipher_suite != _CIPHER_SUITE:
-            raise NotImplementedError(f"the server chose cipher suite {cipher_suite.hex()}, not {_CIPHER_SUITE.hex()}")
+        if cipher_suite not in _CIPHER_SUITES:
+            raise NotImplementedError(f"the server chose cipher suite {cipher_suite.hex()}, which is not AES-GCM")
+        self._suite = _CIPHER_SUITES[cipher_suite]
         shared_secret = server_hello[_find_point(server_hello)][1 : 1 + _POINT_BYTES // 2]
-        self._secret = _derive_next_secret(_EARLY_SECRET, shared_secret)
+        self._secret = self._suite.derive_next_secret(self._suite.early_secret, shared_secret)
         self._transcript += server_hello
         self._change_ciphers(b"hs traffic")
 
     def _start_application_keys(self) -> None:
-        finished_key = _expand_label(self._writer.secret, b"finished")
-        finished = _FINISHED_HEADER + _compute_hmac(finished_key, self._hash_transcript())
+        finished_key = self._suite.expand_label(self._writer.secret, b"finished")
+        finished = self._suite.finished_header + self._suite.compute_hmac(finished_key, self._hash_transcript())
         self.finished_records = _CHANGE_CIPHER_SPEC_RECORD + self._writer.encrypt_record(_HANDSHAKE, finished)
-        self._secret = _derive_next_secret(self._secret, _ZEROS)
+        self._secret = self._suite.derive_next_secret(self._secret, self._suite.zeros)
         self._change_ciphers(b"ap traffic")
 
     def _change_ciphers(self, label: bytes) -> None:
         transcript_hash = self._hash_transcript()
-        self._writer = _RecordCipher(_expand_label(self._secret, b"c " + label, transcript_hash))
-        self._reader = _RecordCipher(_expand_label(self._secret, b"s " + label, transcript_hash))
+        self._writer = _RecordCipher(
+            self._suite, self._suite.expand_label(self._secret, b"c " + label, transcript_hash)
+        )
+        self._reader = _RecordCipher(
+            self._suite, self._suite.expand_label(self._secret, b"s " + label, transcript_hash)
+        )
 
     def _hash_transcript(self) -> bytes:
-        return sha384(self._transcript).digest()
+        return self._suite.create_hash(self._transcript).digest()

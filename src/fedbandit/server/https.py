@@ -35,6 +35,8 @@ MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
 GRANIAN_HANDSHAKE_TIMEOUT_S = 10.0
 """It cannot be changed."""
+CIPHER_SUITES = ["TLS13_AES_128_GCM_SHA256", "TLS13_AES_256_GCM_SHA384", "TLS13_CHACHA20_POLY1305_SHA256"]
+"""In the order of preference. Processors accelerate SHA-256, and the P-256 keys have 128 bits of security too."""
 BODY_TIMEOUT_S = 60.0
 BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
 MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
@@ -250,7 +252,7 @@ def _start_granian(
         None,  # http2_settings
         False,  # websockets
         None,  # static_path
-        *(certificate_path is not None, certificate_path, key_path, None, "tls1.3", None, None, [], False),
+        *(certificate_path is not None, certificate_path, key_path, None, "tls1.3", CIPHER_SUITES, None, [], False),
         (None, None),  # metrics
     )
     application = _granian.App(batcher.start_request, batcher.start_request)
