@@ -1,6 +1,8 @@
 """The agent's HTTP server: one thread for each terminal's connection, and one `StoreClient` for all of them."""
 
+import functools
 import hmac
+import io
 import logging
 import re
 import secrets
@@ -13,11 +15,11 @@ from email.message import Message
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import msgspec
 
-from fedbandit.client.agent import api, metrics, openapi
+from fedbandit.client.agent import api, metrics, openapi, plain_heads
 from fedbandit.client.agent.connection_table import ConnectionTable
 from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.arguments import ClosedError
@@ -35,6 +37,7 @@ logger = logging.getLogger(__name__)
 FIRST_REQUEST_TIMEOUT_S = 5.0
 MAX_CHUNK_SIZE_LINE_BYTES = 18
 _CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]+)\r\n")
+_CONTENT_LENGTH = re.compile("[0-9]{1,18}")
 _TOKEN_PATTERN = re.compile(r"[A-Za-z0-9_-]{16,128}")
 _LOOPBACK_HOST_HEADER = re.compile(r"(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?", re.IGNORECASE)
 
@@ -241,8 +244,22 @@ class AgentServer(socketserver.ThreadingTCPServer):
 
 class _Handler(BaseHTTPRequestHandler):
     server: AgentServer
+    raw_requestline: bytes
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+
+    def setup(self) -> None:
+        super().setup()
+        self._is_local = api.is_local_peer(self.client_address[0], self.connection.getsockname()[0])
+
+    def parse_request(self) -> bool:
+        reader = cast(io.BufferedReader, self.rfile)
+        if (head := plain_heads.parse_request_head(self.raw_requestline, reader.peek)) is None:
+            return super().parse_request()
+        self.command, self.path, self.headers, byte_count = head
+        self.close_connection = False
+        reader.read(byte_count)
+        return True
 
     def do_GET(self) -> None:
         try:
@@ -250,8 +267,7 @@ class _Handler(BaseHTTPRequestHandler):
             if not is_public:
                 self._check_access()
             route = self._find_route()
-            is_local = api.is_local_peer(self.client_address[0], self.connection.getsockname()[0])
-            request = _Request(self._read_body(), self.headers, self.server.terminals, is_local)
+            request = _Request(self._read_body(), self.headers, self.server.terminals, self._is_local)
             if not is_public:
                 self.server.connections.record_request(self.connection)
             self._send_reply(HTTPStatus.OK, route(self.server.client, request))
@@ -280,7 +296,8 @@ class _Handler(BaseHTTPRequestHandler):
         elif "Origin" in self.headers or not _LOOPBACK_HOST_HEADER.fullmatch(self.headers.get("Host", "localhost")):
             # A web page in a browser on this machine can reach loopback, directly or by DNS rebinding.
             raise _RequestError(HTTPStatus.FORBIDDEN, "without a token, Host must be loopback and Origin absent")
-        self.connection.settimeout(api.IDLE_TIMEOUT_S)
+        if self.connection.gettimeout() != api.IDLE_TIMEOUT_S:
+            self.connection.settimeout(api.IDLE_TIMEOUT_S)
 
     def _find_route(self) -> Callable[[StoreClient, _Request], object]:
         if self.path not in _ROUTES:
@@ -294,7 +311,7 @@ class _Handler(BaseHTTPRequestHandler):
         if self.headers.get("Transfer-Encoding", "").lower() == "chunked" and "Content-Length" not in self.headers:
             return self._read_chunks()
         length_text = self.headers.get("Content-Length", "0")
-        if "Transfer-Encoding" in self.headers or not re.fullmatch("[0-9]{1,18}", length_text):
+        if "Transfer-Encoding" in self.headers or not _CONTENT_LENGTH.fullmatch(length_text):
             raise _RequestError(HTTPStatus.LENGTH_REQUIRED, "a body needs either a valid Content-Length or chunks")
         return self._read_bytes(int(length_text), 0)
 
@@ -325,13 +342,16 @@ class _Handler(BaseHTTPRequestHandler):
             content_type, body = metrics.CONTENT_TYPE, message
         else:
             content_type, body = api.CONTENT_TYPE, msgspec.json.encode(message) + b"\n"
-        lines = [
-            f"HTTP/1.1 {status.value} {status.phrase}",
-            f"Content-Type: {content_type}",
-            f"Content-Length: {len(body)}",
-        ]
-        if status is HTTPStatus.UNAUTHORIZED:
-            lines.append("WWW-Authenticate: Bearer")
-        if self.close_connection:
-            lines.append("Connection: close")
-        self.wfile.write("\r\n".join([*lines, "", ""]).encode() + (b"" if self.command == "HEAD" else body))
+        head = _format_reply_head(status, content_type, self.close_connection) % len(body)
+        self.wfile.write(head + (b"" if self.command == "HEAD" else body))
+
+
+@functools.cache
+def _format_reply_head(status: HTTPStatus, content_type: str, is_last: bool) -> bytes:
+    """The result has `%d` for the length of the body."""
+    lines = [f"HTTP/1.1 {status.value} {status.phrase}", f"Content-Type: {content_type}", "Content-Length: %d"]
+    if status is HTTPStatus.UNAUTHORIZED:
+        lines.append("WWW-Authenticate: Bearer")
+    if is_last:
+        lines.append("Connection: close")
+    return "\r\n".join([*lines, "", ""]).encode()

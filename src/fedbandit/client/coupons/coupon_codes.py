@@ -35,12 +35,11 @@ class Coupon(NamedTuple):
     @classmethod
     def parse_reference(cls, reference: str) -> Self | None:
         """Parse a coupon code or a decision ID. Return None for a mistyped code, or an ID that has no code."""
+        if match := _ID_PATTERN.fullmatch(reference):
+            return cls(match[2], bool(match[1]), int(match[3])) if int(match[3]) < MAX_BLOCK_ENTRY_COUNT else None
         with suppress(ValueError):
             return cls.parse_code(reference)
-        match = _ID_PATTERN.fullmatch(reference)
-        if match is None or int(match[3]) >= MAX_BLOCK_ENTRY_COUNT:
-            return None
-        return cls(match[2], bool(match[1]), int(match[3]))
+        return None
 
     @classmethod
     def parse_code(cls, code: str) -> Self:

@@ -1,13 +1,16 @@
 """HTTP requests from a terminal to the agent."""
 
 import http.client
+import io
+import socket
 import ssl
-from typing import TypeVar
+from typing import Any, TypeVar, cast
 from urllib.parse import urlsplit
 
 import msgspec
 
 from fedbandit.client.agent import api
+from fedbandit.client.agent.plain_heads import extract_reply_body
 from fedbandit.client.arguments import JSON_ENCODER
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 
@@ -15,6 +18,7 @@ T = TypeVar("T")
 
 DEFAULT_URL = f"http://{api.DEFAULT_HOST}:{api.DEFAULT_PORT}"
 BACKGROUND_TIMEOUT_S = 5.0
+RECEIVE_BYTES = 65_536
 
 
 class AgentError(FedbanditError):
@@ -28,7 +32,11 @@ class AgentEndpoint:
             raise ConfigurationError(f"url must look like {DEFAULT_URL}, not {url!r}")
         self.host, self._address = parts.hostname, parts.netloc
         self._tls_context = ssl.create_default_context(cafile=ca_path) if parts.scheme == "https" else None
-        self._headers = {"Content-Type": api.CONTENT_TYPE}
+        self._headers = {
+            "Host": _encode_host(parts.netloc),
+            "Accept-Encoding": "identity",
+            "Content-Type": api.CONTENT_TYPE,
+        }
         if token is not None:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
 
@@ -55,16 +63,63 @@ class AgentEndpoint:
         """A `message` of None makes it a GET. A failure closes `connection`."""
         try:
             body = None if message is None else JSON_ENCODER.encode(message)
-            connection.request("GET" if body is None else "POST", path, body, self._headers | (headers or {}))
-            response = connection.getresponse()
-            reply = response.read(api.MAX_REPLY_BYTES)
-            if response.status == http.HTTPStatus.OK:
+            if connection.sock is None:
+                raise http.client.NotConnected
+            connection.sock.sendall(_encode_request(path, body, self._headers | (headers or {})))
+            status, reply = _receive_reply(connection)
+            if status == http.HTTPStatus.OK:
                 return msgspec.json.decode(reply, type=reply_type)
-            reason = f"status {response.status}: {msgspec.json.decode(reply, type=api.ErrorReply).error}"
+            reason = f"status {status}: {msgspec.json.decode(reply, type=api.ErrorReply).error}"
         except (OSError, ValueError, http.client.HTTPException, msgspec.DecodeError) as error:
             reason = str(error) or type(error).__name__
         connection.close()
         raise AgentError(f"the request to {self._address}{path} failed: {reason}")
+
+
+def _encode_host(address: str) -> str:
+    return address if address.isascii() else address.encode("idna").decode()
+
+
+def _encode_request(path: str, body: bytes | None, headers: dict[str, str]) -> bytes:
+    """`http.client` would send the head and the body separately, and so wake the agent twice."""
+    if not "".join(headers.values()).isprintable():
+        raise ValueError(f"one of the headers {', '.join(headers)} has a control character")
+    fields = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+    if body is None:
+        return f"GET {path} HTTP/1.1\r\n{fields}\r\n".encode("latin-1")
+    return f"POST {path} HTTP/1.1\r\n{fields}Content-Length: {len(body)}\r\n\r\n".encode("latin-1") + body
+
+
+def _receive_reply(connection: http.client.HTTPConnection) -> tuple[int, bytes]:
+    """Return the status and the body. Close `connection` if the reply says so."""
+    received = connection.sock.recv(RECEIVE_BYTES)
+    if (body := extract_reply_body(received)) is not None:
+        return http.HTTPStatus.OK, body
+    with http.client.HTTPResponse(cast(socket.socket, _ReplyStream(received, connection.sock))) as response:
+        response.begin()
+        body = response.read(api.MAX_REPLY_BYTES)
+        if response.will_close:
+            connection.close()
+        return response.status, body
+
+
+class _ReplyStream(io.RawIOBase):
+    """The bytes that were already `received`, and then those of `stream`."""
+
+    def __init__(self, received: bytes, stream: socket.socket) -> None:
+        self._received, self._stream = io.BytesIO(received), stream
+
+    def makefile(self, mode: str) -> io.BufferedReader:
+        return io.BufferedReader(self)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        byte_count = min(len(buffer), RECEIVE_BYTES)
+        content = self._received.read(byte_count) or self._stream.recv(byte_count)
+        buffer[: len(content)] = content
+        return len(content)
 
 
 class BackgroundConnection:

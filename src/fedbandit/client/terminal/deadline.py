@@ -1,11 +1,10 @@
-"""A deadline for `http.client`, whose own timeout limits only each single read and write."""
+"""A deadline for a connection, whose own timeout limits only each single read and write."""
 
-import io
 import socket
+import ssl
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.client import HTTPConnection
-from typing import Any
 
 from fedbandit.protocol.clock import read_uptime_s
 
@@ -23,7 +22,7 @@ def limit_duration(connection: HTTPConnection, timeout_s: float) -> Iterator[Non
 
 
 class _DeadlineSocket:
-    """The part of a socket that `HTTPConnection` uses."""
+    """The part of a socket that `AgentEndpoint` uses."""
 
     def __init__(self, stream: socket.socket, deadline_s: float) -> None:
         self._stream, self._deadline_s = stream, deadline_s
@@ -37,26 +36,12 @@ class _DeadlineSocket:
             self.update_timeout()
             unsent = unsent[self._stream.send(unsent) :]
 
-    def makefile(self, mode: str) -> io.BufferedReader:
-        return io.BufferedReader(_DeadlineReader(self, self._stream.makefile("rb", buffering=0)))
+    def recv(self, byte_count: int) -> bytes:
+        self.update_timeout()
+        try:
+            return self._stream.recv(byte_count)
+        except (BlockingIOError, ssl.SSLWantReadError):
+            raise TimeoutError("timed out") from None
 
     def close(self) -> None:
         self._stream.close()
-
-
-class _DeadlineReader(io.RawIOBase):
-    def __init__(self, deadline_socket: _DeadlineSocket, file: io.RawIOBase) -> None:
-        self._socket, self._file = deadline_socket, file
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        self._socket.update_timeout()
-        if (byte_count := self._file.readinto(buffer)) is None:
-            raise TimeoutError("timed out")
-        return byte_count
-
-    def close(self) -> None:
-        self._file.close()
-        super().close()
