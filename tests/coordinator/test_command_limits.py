@@ -2,11 +2,14 @@
 
 import asyncio
 import functools
+import itertools
+import random
 from types import SimpleNamespace
 from typing import get_args
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from benchmarks import command_limits
 from fedbandit.coordinator.admin.handlers import MAX_CHANGE_COMMA_COUNT, decode_change_request
@@ -14,7 +17,8 @@ from fedbandit.coordinator.admin.schema import ChangeRequest
 from fedbandit.coordinator.estimates.estimation_job import JobBuilder
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
-from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore import settings_report
+from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings
 from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.account_table import AccountTable
@@ -197,16 +201,45 @@ def test_report_of_a_copy_logs_only_the_stores_to_which_it_adds_something():
     assert not needs_report(coordinator.state, "replica-1", settings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parts of two replicas' reports could interleave")
-def test_report_of_a_copy_that_changes_every_store_is_logged_in_parts(monkeypatch):
-    monkeypatch.setattr(limits, "MAX_STORES_PER_CHANGE", 2)
+def test_report_of_a_copy_that_changes_every_store_is_logged_in_parts():
+    """`report_copy` allows two stores per part."""
     coordinator = InMemoryCoordinator()
     backup = coordinator.create_backup()
     for store_id in "abc":
         coordinator.apply_change(changes.SetExcluded(store_id, True))
     settings = capture_settings(coordinator.state)
     coordinator.restore_backup(backup)
-    assert len(report_copy(coordinator, settings)[-1].settings.accounts) <= limits.MAX_STORES_PER_CHANGE
+    assert [len(each.settings.accounts) for each in report_copy(coordinator, settings)] == [2, 1, 0]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_interleaved_and_abandoned_reports_end_with_the_newest_settings(seed, monkeypatch):
+    monkeypatch.setattr(settings_report, "STORES_PER_PART", 1)
+    source, coordinator, copies = random.Random(seed), InMemoryCoordinator(), {}
+    backup = coordinator.create_backup()
+    for name in ("replica-1", "replica-2", "replica-3"):
+        for store_id in "abc":
+            coordinator.apply_change(changes.SetExcluded(store_id, source.random() < 0.6))
+        coordinator.apply_change(changes.UpsertStores((changes.Enrolment(name, name, bytes(32), 10**9),)))
+        copies[name] = capture_settings(coordinator.state)
+    expected = {key: get_store_settings(each) for key, each in coordinator.state.accounts.items()}
+    coordinator.restore_backup(backup)
+    plans, change_step = {}, source.randrange(30)
+    for step in itertools.count():
+        if not (names := [name for name, copy in copies.items() if needs_report(coordinator.state, name, copy)]):
+            break
+        if step == change_step:
+            coordinator.apply_change(changes.SetExcluded("b", is_excluded := source.random() < 0.5))
+            expected["b"] = get_store_settings(replace(coordinator.state.accounts["b"], is_excluded=is_excluded))
+        name = source.choice(names)
+        if name not in plans or source.random() < 0.05:
+            plans[name] = filter(None, plan_report(coordinator.state, name, 3, copies[name]))
+            plans[name] = itertools.chain([next(plans[name])], plans[name])  # It is logged at a later step.
+        elif (command := next(plans[name], None)) is None:
+            del plans[name]
+        else:
+            coordinator.apply(command)
+    assert {key: get_store_settings(each) for key, each in coordinator.state.accounts.items()} == expected
 
 
 def test_report_keeps_a_past_segment_that_only_the_copy_has():

@@ -21,12 +21,17 @@ from fedbandit.coordinator.operator_changes.operator_commands import (
     record_outcome,
     write_plan,
 )
-from fedbandit.coordinator.restore.late_settings import combine_settings, is_confirmed_as_new, select_admin_token
+from fedbandit.coordinator.restore.late_settings import (
+    combine_settings,
+    is_confirmed_as_new,
+    merge_accounts,
+    select_admin_token,
+)
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.results.inputs import get_current_results
 from fedbandit.coordinator.results.periods import copy_recent_results, merge_results, rewind_results
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery
-from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings
+from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings, ReportSettingsPart
 from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState, Recovery
 from fedbandit.coordinator.users.records import merge_users
 from fedbandit.protocol.view import ViewVersion
@@ -142,7 +147,6 @@ def merge_settings(
     state.admin_token_hash, recovery.admin_token_epoch = select_admin_token(settings, current)
     state.users = merge_users(state.users, settings.users)
     state.audit_trail = merge_trails(state.audit_trail, settings.audit_trail)
-    sole_tokens = {each.store_id: each.token_hash for each in current.accounts if each.previous_token_hash is None}
     if settings.includes_changes(current):
         fills_gap = settings.last_change.number == state.change_count and not current.includes_changes(settings)
         _write_settings(state, settings)
@@ -156,13 +160,7 @@ def merge_settings(
             record_stripes(state, None, state.catalogue)
     elif not current.includes_changes(settings):
         _adopt_late_settings(state, recovery, combine_settings(settings, current))
-    for source in settings.accounts:
-        account = state.accounts.get(source.store_id)
-        if source.index < len(state.accounts) and (account is None or account.index != source.index):
-            recovery.store_count = min(recovery.store_count, source.index)
-        if account and account.previous_token_hash and sole_tokens.get(source.store_id, b"") == account.token_hash:
-            state.accounts[source.store_id] = replace(account, previous_token_hash=None)
-    _merge_stores(state, settings.accounts, settings.contacts)
+    _merge_store_records(state, recovery, settings, current)
     state.past_segment_limits = segment_limits  # `write_plan` has dated the copy's changes as new ones.
     _merge_segment_limits(state, settings)
     merge_grants(state, settings.offer_grants, settings.round_counts)
@@ -173,10 +171,48 @@ def merge_settings(
     state.results = merge_results(get_current_results(state), results)
 
 
+def _merge_store_records(state: CoordinatorState, recovery: Recovery, settings: Settings, current: Settings) -> None:
+    """Call it once the stores' settings are written. `current` was captured before that."""
+    sole_tokens = {each.store_id: each.token_hash for each in current.accounts if each.previous_token_hash is None}
+    for source in settings.accounts:
+        account = state.accounts.get(source.store_id)
+        if source.index < len(state.accounts) and (account is None or account.index != source.index):
+            recovery.store_count = min(recovery.store_count, source.index)
+        if account and account.previous_token_hash and sole_tokens.get(source.store_id, b"") == account.token_hash:
+            state.accounts[source.store_id] = replace(account, previous_token_hash=None)
+    _merge_stores(state, settings.accounts, settings.contacts)
+
+
+def apply_settings_part(state: CoordinatorState, command: ReportSettingsPart) -> None:
+    """Merge the stores as `merge_settings` does, except for the holdout, which changes at once with its offers.
+
+    The state does not count as including the copy's changes yet, so an unfinished report can be repeated.
+    """
+    recovery, settings = state.recovery, command.settings
+    bases = command.base_position, command.base_part_count
+    if recovery is None or bases != (state.change_position, recovery.settings_part_count):
+        return
+    store_ids = [source.store_id for source in settings.accounts]
+    current, segment_limits = capture_settings(state, store_ids), state.past_segment_limits.copy()
+    if settings.includes_changes(current) or not current.includes_changes(settings):
+        for name in settings.segment_names:
+            state.ensure_segment(name)
+        sources = settings.accounts if settings.includes_changes(current) else merge_accounts((settings, current))
+        holdout_ids = {account.store_id for account in current.accounts if account.is_holdout}
+        sources = [replace(source, is_holdout=source.store_id in holdout_ids) for source in sources]
+        write_plan(state, Plan(ChangeSummary(), _plan_accounts(state, sources)))
+    _merge_store_records(state, recovery, settings, current)
+    state.past_segment_limits = segment_limits
+    state.record_settings_change(store_ids)
+    recovery.settings_part_count += 1
+
+
 def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> None:
     if command.settings.version.epoch > state.version.epoch:  # Stores that have seen it would reject every reply.
         begin_epoch(state, command.settings.version.epoch + 1)
     if (recovery := state.recovery) is None or command.base_position not in (None, state.change_position):
+        return
+    if command.base_part_count not in (None, recovery.settings_part_count):
         return
     settings, store_ids = command.settings, command.store_ids
     merge_settings(state, recovery, settings, counts_filled_gap=command.counts_filled_gap, store_ids=store_ids)
@@ -231,24 +267,30 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
         state.ensure_offer_number(offer_id)
     offers = [replace(offer, number=state.offer_numbers[offer.offer_id]) for offer in settings.catalogue.offers]
     catalogue = replace(settings.catalogue, offers=tuple(sorted(offers, key=lambda offer: offer.number)))
-    accounts, store_count = [], len(state.accounts)
+    accounts = _plan_accounts(state, settings.accounts)
     has_other_holdout = settings.holdout_offer_ids != state.holdout_offer_ids
     has_other_holdout |= settings.holdout_design != state.holdout_design
-    for source in settings.accounts:
-        account, values = state.accounts.get(source.store_id), get_store_settings(source)
-        if account is not None and get_store_settings(account) == values:
-            continue
-        fields = dict(zip(_SETTING_NAMES, values, strict=True))
-        if account is None:
-            account, store_count = Account(source.store_id, store_count, **fields), store_count + 1
-        has_other_holdout |= account.is_holdout != source.is_holdout
-        accounts.append(replace(account, **fields))
+    has_other_holdout |= any(state.accounts.get(each.store_id, each).is_holdout != each.is_holdout for each in accounts)
     holdout_offer_ids = settings.holdout_offer_ids if has_other_holdout else None
     keys = settings.aggregator_keys or None
     state.raise_cluster_version(settings.cluster_version)
     state.gateways, state.store_urls = settings.gateways, settings.store_urls
     plan = Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, keys, settings.default_budget)
     write_plan(state, dataclasses.replace(plan, holdout_design=settings.holdout_design))
+
+
+def _plan_accounts(state: CoordinatorState, sources: Iterable[Account]) -> list[Account]:
+    """Return the new and the changed accounts, with the settings of `sources`."""
+    accounts, store_count = [], len(state.accounts)
+    for source in sources:
+        account, values = state.accounts.get(source.store_id), get_store_settings(source)
+        if account is not None and get_store_settings(account) == values:
+            continue
+        fields = dict(zip(_SETTING_NAMES, values, strict=True))
+        if account is None:
+            account, store_count = Account(source.store_id, store_count, **fields), store_count + 1
+        accounts.append(replace(account, **fields))
+    return accounts
 
 
 def merge_store(state: CoordinatorState, source: Account, times: ContactTimes | None) -> tuple[Account, Contact | None]:

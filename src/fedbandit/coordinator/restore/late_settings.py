@@ -127,7 +127,7 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
             level_lifts=select_copy("level_lifts").catalogue.level_lifts,
             utc_offsets_s=join_utc_offsets(late.catalogue.utc_offsets_s, current.catalogue.utc_offsets_s),
         ),
-        accounts=[replace(account, is_holdout=account.store_id in holdout_ids) for account in _merge_accounts(copies)],
+        accounts=[replace(account, is_holdout=account.store_id in holdout_ids) for account in merge_accounts(copies)],
         holdout_offer_ids=holdout.holdout_offer_ids,
         holdout_design=_merge_holdout_design(holdout, copies),
         default_budget=select_copy("default_budget").default_budget,
@@ -165,7 +165,7 @@ def _merge_offers(copies: _Copies) -> Iterator[Offer]:
                 yield replace(offer, is_paused=offer.is_paused or is_recalled)
 
 
-def _merge_accounts(copies: _Copies) -> Iterator[Account]:
+def merge_accounts(copies: _Copies) -> Iterator[Account]:
     accounts = [{account.store_id: account for account in each.accounts} for each in copies]
     for store_id, account in (accounts[0] | accounts[1]).items():
         if store_id in accounts[0] and store_id in accounts[1]:

@@ -241,6 +241,19 @@ class ReportSettings(LoggedCommand, frozen=True, tag=13):
     """It takes effect only at this `change_position`. None before log format 5."""
     store_ids: list[str] | None = None
     """The stores whose settings it can change. `settings` omits the others. None for all."""
+    base_part_count: int | None = None
+    """It takes effect only at this `Recovery.settings_part_count`."""
+
+
+class ReportSettingsPart(LoggedCommand, frozen=True, tag=73):
+    """Some stores of a replica's copy, with their settings. It precedes that copy's `ReportSettings`.
+
+    `settings` has only what merging those stores reads. The command takes effect only at both base values.
+    """
+
+    settings: Settings
+    base_position: ChangePosition
+    base_part_count: int
 
 
 class ReportLedgers(LoggedCommand, frozen=True, tag=30):
@@ -360,6 +373,7 @@ Command = (
     | FinishReplay
     | RecordDeletedSequences
     | ReportSettings
+    | ReportSettingsPart
     | ReportLedgers
     | ReportMirroredChange
     | ReportEstimatorFailure

@@ -190,6 +190,8 @@ class Recovery(msgspec.Struct):
     """By replica name, the version of the last copy of the settings that it has reported."""
     contiguous_counts: dict[int, int] = {}
     """For each epoch whose changes it includes only with a gap, the `change_count` before the first gap."""
+    settings_part_count: int = 0
+    """The `ReportSettingsPart` commands that have taken effect, so that the reports of two copies cannot interleave."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):

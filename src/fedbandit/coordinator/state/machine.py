@@ -13,7 +13,12 @@ from fedbandit.coordinator.caps.records import ClaimQuotas, GrantRound, ReclaimQ
 from fedbandit.coordinator.caps.transitions import apply_quota_command, record_mirrored_rounds
 from fedbandit.coordinator.operator_changes.changes import SetCampaign
 from fedbandit.coordinator.operator_changes.operator_commands import apply_operator_command, plan_change, write_plan
-from fedbandit.coordinator.restore.epochs import apply_ledger_report, apply_settings_report, mark_released_restore
+from fedbandit.coordinator.restore.epochs import (
+    apply_ledger_report,
+    apply_settings_part,
+    apply_settings_report,
+    mark_released_restore,
+)
 from fedbandit.coordinator.results.inputs import apply_results_update
 from fedbandit.coordinator.results.periods import rewind_results
 from fedbandit.coordinator.results.released import RecordEstimates
@@ -32,6 +37,7 @@ from fedbandit.coordinator.state.commands import (
     ReportMirroredChange,
     ReportRollback,
     ReportSettings,
+    ReportSettingsPart,
     Resend,
     Reserve,
     ReserveBlock,
@@ -99,6 +105,8 @@ class CoordinatorMachine:
                 apply_session_command(state, command)
             elif isinstance(command, ReportSettings):
                 apply_settings_report(state, command)
+            elif isinstance(command, ReportSettingsPart):
+                apply_settings_part(state, command)
             elif isinstance(command, ReportLedgers):
                 apply_ledger_report(state, command)
             elif isinstance(command, ReportMirroredChange):
