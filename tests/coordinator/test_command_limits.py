@@ -242,6 +242,26 @@ def test_interleaved_and_abandoned_reports_end_with_the_newest_settings(seed, mo
     assert {key: get_store_settings(each) for key, each in coordinator.state.accounts.items()} == expected
 
 
+def test_report_has_no_effect_after_a_part_of_another_one(monkeypatch):
+    """The newer copy agrees with the backup on every store, so its first report names none."""
+    monkeypatch.setattr(settings_report, "STORES_PER_PART", 1)
+    coordinator, copies = InMemoryCoordinator(), []
+    backup = coordinator.create_backup()
+    for is_excluded in (True, False):
+        for store_id in "abc":
+            coordinator.apply_change(changes.SetExcluded(store_id, is_excluded))
+        copies.append(capture_settings(coordinator.state))
+    coordinator.restore_backup(backup)
+    delayed_commands = list(filter(None, plan_report(coordinator.state, "replica-1", 3, copies[1])))
+    coordinator.apply(next(filter(None, plan_report(coordinator.state, "replica-2", 3, copies[0]))))
+    assert coordinator.state.accounts["a"].is_excluded
+    for command in delayed_commands:
+        coordinator.apply(command)
+    report_copy(coordinator, copies[1], "replica-1")
+    report_copy(coordinator, copies[0], "replica-2")
+    assert not any(account.is_excluded for account in coordinator.state.accounts.values())
+
+
 def test_report_keeps_a_past_segment_that_only_the_copy_has():
     coordinator = InMemoryCoordinator()
     backup = coordinator.create_backup()
