@@ -53,3 +53,15 @@ all stores for each enrolment until `set-budget` has recorded a default.
 the longest wait of a store was 0.05 s in a change of one record, 0.7 s in `set-budget`, and 1.0 s in an import, a rotation or a listing of all stores.
 The restore took 27 s, and the cluster was ready 9 s later. A run that did write the files saw waits of 14 s and 9 s during the imports, on a host
 that other work had overloaded; I did not find their cause.
+
+## A late copy that changes every store
+
+One `ReportSettings` with 250,000 stores stopped every replica for 4 to 7 s. Plain parts are wrong: a newer copy that agrees with the backup
+on a store omits it, and an older copy's part then changes that store between the newer one's plan and its last command.
+
+Each `ReportSettingsPart` now raises a counter, and every part and last command takes effect only at the counter and the change position of its plan. Whoever
+logs the first part finishes, and the other plans again. The parts write true values of the copy, but only the last command records its changes as included,
+so an abandoned report is repeated. The holdout's members stay in the last command, with its offers.
+
+Every random restore history compares the result with merging the whole copy. Forty random interleavings passed even without the counter, so a directed test
+covers it. With the stores gone from the last command, it still took 1.1 to 1.5 s: it compared 19 fields of each of 10,000 offers, although they were equal.

@@ -149,7 +149,9 @@ def _merge_maxima(first: dict[K, int], second: dict[K, int]) -> dict[K, int]:
 def _merge_offers(copies: _Copies) -> Iterator[Offer]:
     offers = [{offer.offer_id: offer for offer in each.catalogue.offers} for each in copies]
     for offer_id, offer in (offers[1] | offers[0]).items():
-        if all(offer_id in each for each in offers):
+        if offers[0].get(offer_id) == offers[1].get(offer_id):
+            yield offer
+        elif all(offer_id in each for each in offers):
             fields = {
                 name: getattr(offers[_find_newer_index(copies, offer_id, name)][offer_id], name)
                 for name in Offer.__struct_fields__
