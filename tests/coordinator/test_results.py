@@ -139,6 +139,13 @@ def run_campaign():
     return chain
 
 
+def test_valuable_offer_without_evidence_makes_no_gain_negative():
+    chain = Chain(offers=[Offer("cocoa", value=1_250.0)])
+    chain.run_day({"tea": 0.3, "coffee": 0.2})
+    (gain,) = chain.get_gains()
+    assert chain.get_estimates()["cocoa"].rate is None and gain.gain_lower < gain.gain and gain.gain > 0
+
+
 def test_offer_that_ends_last_is_not_the_winner():
     chain = Chain(offers=[Offer("tea", end_s=get_day_start_s(1)), Offer("coffee", end_s=get_day_start_s(1))])
     chain.run_day()

@@ -99,22 +99,22 @@ def fill_gains(table: Table, runs: Sequence[Run]) -> None:
         is_served = ~columns.is_paused & (columns.starts_s <= time_s) & (time_s < columns.ends_s)
         if is_served.sum() <= 2 * is_estimated[is_served].sum():
             served = values[:, is_served], errors[:, is_served], columns.served_shares[:, is_served]
-            gains = _compare_offers(*served, is_estimated[is_served])
+            gains = _compare_offers(*served)
             table.gains[1:] += duration_s * gains
             table.gains[0] += duration_s * (counts @ gains) / max(counts @ gains[:, 0], 1)
 
 
-def _compare_offers(values: FloatArray, errors: FloatArray, shares: FloatArray, is_estimated: BoolArray) -> FloatArray:
-    """Return `GAIN_FIELDS` by segment for one second. An offer without evidence counts in the mean by its prior.
+def _compare_offers(values: FloatArray, errors: FloatArray, shares: FloatArray) -> FloatArray:
+    """Return `GAIN_FIELDS` by segment for one second. An offer without evidence counts by its prior, and can lead.
 
     A store's leading offer is the best that it serves. The offers' limits are taken to be independent of each other.
     """
     shares = shares * np.isfinite(values)
     has_choice = np.count_nonzero(shares, axis=1) > 1  # A single error cancels.
     values, errors = np.nan_to_num(values), np.nan_to_num(errors) * has_choice[:, None]
-    order = np.argsort(-values * is_estimated, axis=1, kind="stable")
+    order = np.argsort(-values, axis=1, kind="stable")
     values, errors, shares = (np.take_along_axis(each, order, axis=1) for each in (values, errors, shares))
-    leading_shares = -np.diff(np.cumprod(1 - shares * is_estimated[order], axis=1), axis=1, prepend=1.0)
+    leading_shares = -np.diff(np.cumprod(1 - shares, axis=1), axis=1, prepend=1.0)
     serving_shares = 1 - (1 - shares).prod(axis=1, keepdims=True)
     uniform_shares = shares * serving_shares / np.maximum(shares.sum(axis=1, keepdims=True), 1e-300)
     leading, uniform = ((each * values).sum(axis=1) for each in (leading_shares, uniform_shares))
