@@ -1,7 +1,14 @@
 """A sample of the stores estimates what all of them would lose."""
 
+import contextlib
 import json
+import os
+import signal
+import subprocess
+import sys
+import time
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,6 +21,7 @@ from fedbandit.simulation.engine import Settings, summarize_sample
 from fedbandit.simulation.learners import simulate_learner
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import save_workload
+from tests.waiting import wait_until
 
 
 @pytest.mark.parametrize("sample_size", [1, 7, 150, 299])
@@ -65,3 +73,20 @@ def test_simulate_reports_the_sample_of_the_learners_that_use_one(tmp_path):
     learners = json.loads((tmp_path / "out.json").read_text())["learners"]
     assert [each.get("sampled_store_count") for each in learners.values()] == [10, None]
     assert output.count("from 10 stores") == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGINT])
+def test_the_learners_processes_end_with_the_command(tmp_path, signal_number):
+    """The output pipe closes once no process holds it."""
+    save_workload(generate_workload("retail-119-days"), tmp_path / "chain.npz")
+    command = [sys.executable, "-m", "fedbandit", "simulate", tmp_path / "chain.npz", "--learners", "federated"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, process_group=0) as process:
+        try:
+            children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
+            wait_until(lambda: len(children.read_text().split()) >= 2)  # The resource tracker and a worker.
+            time.sleep(1)
+            process.send_signal(signal_number)
+            assert b"federated" not in process.communicate(timeout=40)[0]
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)

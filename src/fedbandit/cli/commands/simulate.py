@@ -2,11 +2,6 @@
 
 import json
 import math
-import os
-import time
-from concurrent.futures import ProcessPoolExecutor, as_completed
-from dataclasses import replace
-from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +11,11 @@ from fedbandit.coordinator.admin.formatting import format_number
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.attainable_value import describe_deliveries
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE
-from fedbandit.simulation.engine import Settings, run_learner, summarize_sample
+from fedbandit.simulation.engine import Settings
 from fedbandit.simulation.learners import list_learner_names, load_learner_factory
+from fedbandit.simulation.parallel_runs import iterate_summaries
 from fedbandit.simulation.sampling import SAMPLED_LEARNERS, choose_sample_size, draw_store_weights
-from fedbandit.simulation.workload import Workload, load_workload
+from fedbandit.simulation.workload import load_workload
 
 DEFAULT_LEARNERS = ("federated", "centralized", "local-only")
 
@@ -34,16 +30,6 @@ class LearnerListCommand(click.Command):
                 expanded.append("--learners")
             expanded.append(argument)
         return super().parse_args(ctx, expanded)
-
-
-def simulate_summary(workload: Workload, settings: Settings, name: str) -> dict[str, float]:
-    """Return the entry of `learners` for the learner called `name`."""
-    if name not in SAMPLED_LEARNERS:
-        settings = replace(settings, store_weights=None)
-    start_s = time.monotonic()
-    result = run_learner(workload, load_learner_factory(name), settings)
-    summary = summarize_sample(result, settings.store_weights) | result.statistics
-    return summary | {"run_time_s": time.monotonic() - start_s}
 
 
 def format_summary(name: str, summary: dict[str, float]) -> str:
@@ -129,10 +115,10 @@ def command(
     sample_size = choose_sample_size(workload) if sample_size is None else sample_size
     settings = Settings(**options, store_weights=draw_store_weights(workload, sample_size, options["seed"]))
     click.echo(f"{'learner':<16}{'regret/store':>14}{'value lost':>12}{'worst decile':>14}{'run time':>10}")
-    with ProcessPoolExecutor(min(len(names), len(os.sched_getaffinity(0))), get_context("spawn")) as executor:
-        futures = {executor.submit(simulate_summary, workload, settings, name): name for name in dict.fromkeys(names)}
-        for future in as_completed(futures):
-            click.echo(format_summary(futures[future], future.result()))
-    summaries = {name: future.result() for future, name in futures.items()}
-    if json_path:
-        json_path.write_text(json.dumps({"settings": options, "learners": summaries}, indent=2) + "\n")
+    summaries = {}
+    for name, summary in iterate_summaries(workload, settings, names):
+        click.echo(format_summary(name, summary))
+        summaries[name] = summary
+        if json_path:  # One learner can take far longer than the others.
+            learners = {each: summaries[each] for each in names if each in summaries}
+            json_path.write_text(json.dumps({"settings": options, "learners": learners}, indent=2) + "\n")
