@@ -236,6 +236,16 @@ def test_import_of_prices_changes_only_prices(chain):
     assert get_offers(chain) == before | {"tea": replace(before["tea"], value=2.5)}
 
 
+def test_labels_reach_the_catalogue_and_stores_serve_their_offers(chain):
+    chain.run_command(
+        "offers", "add", "tea", "--name", "Tea", "--value", "1", "--category", "Drinks", "--brand", "Leaf"
+    )
+    chain.run_command("offers", "import", chain.write_file("brands.csv", "offer_id,brand\ntea,Ming\n"))
+    assert (get_offers(chain)["tea"].category, get_offers(chain)["tea"].brand) == ("Drinks", "Ming")
+    with chain.open_store("001") as store:
+        wait_for_sync(store, lambda _: store.select_offer(["tea"]).offer_id == "tea")
+
+
 def test_segments_and_the_campaign_limit_what_stores_serve(chain):
     def list_ranking(store):
         return sorted(offer.offer_id for offer in store.get_ranking())

@@ -43,3 +43,15 @@ def test_recorded_rate_of_a_new_offer_with_few_decisions_rests_on_the_retired_of
     chain.advance_time(DAY_S)
     chain.run_estimator()
     assert chain.get_estimates(start_s=get_day_start_s(1), end_s=get_day_start_s(2))["jam"].rate > 0.06
+
+
+def test_new_offer_starts_nearer_to_a_retired_offer_of_its_brand():
+    rates, chain = {}, Chain(99)
+    chain.apply_change(UpsertOffers(tuple(Offer(each, brand=each) for each in RATES)))
+    chain.run_day()
+    chain.apply_change(RetireOffers(tuple(RATES)))
+    for brand in RATES:
+        chain.apply_change(UpsertOffers((Offer("jam", brand=brand),)))
+        chain.advance_time()
+        rates[brand] = compute_prior_as_new_leader(chain).mean_rate[0]
+    assert rates[max(RATES, key=RATES.get)] > 1.1 * rates[min(RATES, key=RATES.get)]

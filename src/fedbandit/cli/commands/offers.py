@@ -107,6 +107,8 @@ def import_offers(
 @click.option("--print-cap", default="", metavar="COUNT", help="The chain never prints more.")
 @click.option("--redemption-cap", default="", metavar="COUNT", help="Stores pace their prints to this total.")
 @click.option("--prior-rate", default="", metavar="RATE", help="The expected redemption rate, such as 4.5%.")
+@click.option("--category", default="", help="A label. The chain learns from other offers with the same one.")
+@click.option("--brand", default="", help="The same for the brand.")
 @add_date_options
 @session_option
 def add_offer(session: AdminSession, date_order: str | None, time_zone: tzinfo, **cells: str) -> None:

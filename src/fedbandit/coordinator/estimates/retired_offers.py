@@ -20,6 +20,8 @@ def create_offer(run: Run, number: int) -> Offer:
         outcome_window_s=run.outcome_window_s,
         segments=run.segments,
         prior_rate=run.prior_rate,
+        category=run.category,
+        brand=run.brand,
     )
 
 

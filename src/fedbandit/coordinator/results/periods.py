@@ -74,7 +74,7 @@ def create_run(offer: Offer, campaign_start_s: float, served_shares: ServedShare
     terms = offer.offer_id, offer.name, offer.value, offer.segments, offer.outcome_window_s, offer.prior_rate
     end_ms = 2**62 if offer.end_s is None else math.ceil(1000 * offer.end_s)
     launch_s, start_ms = max(offer.start_s, campaign_start_s), math.ceil(1000 * offer.start_s)
-    return Run(*terms, launch_s, offer.is_paused, start_ms, end_ms, served_shares)
+    return Run(*terms, launch_s, offer.is_paused, start_ms, end_ms, served_shares, offer.category, offer.brand)
 
 
 def create_period(

@@ -21,6 +21,8 @@ class Run(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     end_ms: int
     served_shares: ServedShares | None = None
     """None for an offer without tags and store IDs."""
+    category: str = ""
+    brand: str = ""
 
 
 class Estimates(msgspec.Struct, frozen=True, array_like=True, gc=False):
