@@ -1,6 +1,9 @@
+import contextlib
 import json
+import os
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -8,6 +11,9 @@ from benchmarks.storm.chain import create_chain
 from benchmarks.storm.exchanges import sum_increments
 from benchmarks.storm.monitor import Recording, Sample
 from benchmarks.storm.summary import check_totals
+from fedbandit.server.deployment import find_free_ports
+from fedbandit.server.gateway.config import find_gateway_configs
+from fedbandit.server.local_cluster import LocalCluster, LocalGateways
 
 
 @pytest.mark.slow
@@ -33,6 +39,45 @@ def test_storm_is_merged_exactly_although_a_gateway_is_killed(tmp_path, pytestco
     (run,) = figures["runs"]["fedbandit"]
     assert sum(run["held_counts_by_gateway"]) == 20
     assert 0 < figures["leader_core_us"] <= run["exchange_cpu_us"]["core"] + 1
+
+
+@pytest.mark.slow
+def test_remote_commands_run_two_storms_and_a_recall_through_a_gateway(tmp_path, pytestconfig):
+    def start_command(package, *arguments):
+        command = [sys.executable, "-m", f"benchmarks.{package}.remote", *map(str, arguments)]
+        return stack.enter_context(subprocess.Popen(command, cwd=pytestconfig.rootpath, stdout=subprocess.PIPE))
+
+    def run_command(package, *arguments):
+        output, _ = (process := start_command(package, *arguments)).communicate()
+        assert process.returncode == 0
+        return output
+
+    directory, port = tmp_path / "chain", find_free_ports(4)
+    options = ["--host", "127.0.0.1", "--port", port, "--gateway", "127.0.0.1", port + 3, "--workers", 1]
+    with contextlib.ExitStack() as stack:
+        run_command("storm", "prepare", directory, "--enrolled", 30, *options)
+        replica_path = directory / "replica-1" / "replica.toml"
+        stack.enter_context(LocalCluster([replica_path]))
+        run_command("storm", "register", directory)
+        stack.enter_context(LocalGateways(find_gateway_configs(directory), [sorted(os.sched_getaffinity(0))[:1]]))
+        monitor = start_command("storm", "monitor", tmp_path / "machine", "--duration", 5)
+        for index in (0, 20):  # Ten stores take part in both.
+            run_command("storm", "generate", directory, tmp_path / f"{index}", "--stores", 20, "--first-store", index)
+        run_command("storm", "save-totals", directory, tmp_path / "totals")
+        assert b"sum of 40 " in run_command("storm", "check", tmp_path / "totals", tmp_path / "0", tmp_path / "20")
+        monitor.wait()
+        report = json.loads(
+            run_command("storm", "report", tmp_path / "0", "--stores", 20, "--machine", tmp_path / "machine")
+        )
+        assert report["acknowledged_count"] == 20 and len(report["machines"]) == 1
+
+        start_s = time.time() + 10
+        options = ["--stores", 30, "--window", 0, "--duration", 10, "--late-models", "--start-at", start_s]
+        watcher = start_command("propagation", "watch", directory, tmp_path / "arrivals", *options)
+        run_command("propagation", "change", directory, tmp_path / "changes", "--at", start_s + 5)
+        watcher.wait()
+        report = json.loads(run_command("propagation", "report", tmp_path / "changes", tmp_path / "arrivals"))
+    assert report["event_counts"]["recall_count"] == 30 and report["p99_s"] is not None
 
 
 def test_recording_interpolates_cpu_time_of_processes_that_start_and_exit():

@@ -162,16 +162,17 @@ uploaded, obeyed a recall and resent after a restore through two gateways.
   restart did that to it. A refusal now counts as a heartbeat.
 - **An HTTPS server on the event loop,** for a configurable handshake timeout: [n-slow-link.md](../bugs/n-slow-link.md).
 
+## Since then
+
+[storm-time.md](storm-time.md) has the gateways on separate machines, and [queue-heartbeats.md](queue-heartbeats.md) the changes to their admission and windows.
+
+- **Failover took 2 s too long.** The addresses were one endless cycle. A worker that had returned to its preferred replica was still at another position in it, so when that replica
+  lost power, 8 of 22 workers tried it again first and waited for the connection timeout. The lost replica now comes last, the others in random order, and a further attempt starts every 0.3 s.
+- **A store returned to its first URL** only after eight replies, about 80 minutes. It now returns after two, so within one hold. A fixed two would cost a store whose first URL is gone
+  for good a connection every second reply, so each failed return doubles the count, up to eight.
+- **`status` warns of a `gateway.toml` that lacks a replica.** The `Hello` states how many addresses the worker started with. Comparing the addresses themselves would also find a replica
+  that has moved, but would warn wrongly wherever a gateway reaches a replica under another name.
+
 ## Next steps
 
-1. **Separate machines.** `benchmarks.storm.remote` and `benchmarks.propagation.remote` have no gateways. Give them a role that calls
-   `admin.gateways.write_gateway` for each host, and put the gateways' URLs into the generators' chain, as `benchmarks/storm/gateways.py` does. Measure goodput with 1, 2,
-   4 and 8 gateways, then `--holds 120000` with 40,000 stores in one second, with the leader and then a gateway losing power. A worker holds on 75% of its
-   descriptors. Check whether the even window starves a busy link beside idle ones; if so, weight `GatewayLinkTable.answer_check` by each link's queue.
-2. **The columnar core.** `RelayLink._receive_message` and `Ingress._forward_parsed` both end in `LocalCoreLink.forward`, in the replica's workers. Build the
-   columns there, one batch per frame, so that neither the link's format nor a gateway changes. Let the core return one block of personal parts
-   (acknowledgement, ledger, checksum, witness) and the tags of the shared ones, and let the worker encode the replies; `shared_ranges` then leaves the local link.
-3. **The wave after a new model** still takes one request per store in the core, as does every hold's timeout. Answer those in batches with the block of step 2.
-4. **The confirmations' tick** is most of what is left of a recall in the core: `_apply_tick` replaces each store's `Contact` twice. Log a group's tag once,
-   with its store indexes.
-5. **A store returns to its first URL** only after eight replies, about 80 minutes, so a rolling restart can leave one of three servers without holds until then.
+1. **A patch crosses a link once for each store.** A response has one shared range, the model. After a change that the replicas had not retained, 5.3 kB of patch tripled the links' traffic, to 840 Mbit/s for each replica.

@@ -3,7 +3,7 @@ import random
 import numpy as np
 import pytest
 
-from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT, MAX_TIMEOUT_S, Failover
+from fedbandit.client.sync.failover import MAX_TIMEOUT_S, MIN_SUBSTITUTE_REPLY_COUNT, Failover
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import REPLICA_URLS
 
@@ -56,6 +56,17 @@ def test_stores_spread_again_after_a_rolling_restart():
             if failover.replica_url == restarted_url:
                 failover.record_failure(0.0, 0.0)
     assert sum(failover.replica_url == REPLICA_URLS[0] for failover in failovers) > 550
-    for failover in failovers * MAX_SUBSTITUTE_REQUEST_COUNT:
+    for failover in failovers * MIN_SUBSTITUTE_REPLY_COUNT:
         failover.record_success(0.0)
     assert [failover.replica_url for failover in failovers] == initial_urls
+
+
+def test_returns_to_a_url_that_stays_down_become_rarer():
+    failover, return_indexes = create_failover(), []
+    first_url = failover.replica_url
+    for index in range(25):
+        if failover.replica_url == first_url:
+            return_indexes.append(index)
+            failover.record_failure(0.0, 0.0)
+        failover.record_success(0.0)
+    assert return_indexes == [0, 2, 6, 14, 22]

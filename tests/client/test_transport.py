@@ -19,7 +19,7 @@ from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.storage.database_reader import read_records
 from fedbandit.client.storage.records import Table
-from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT
+from fedbandit.client.sync.failover import MIN_SUBSTITUTE_REPLY_COUNT
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
@@ -220,8 +220,8 @@ def test_requests_return_to_a_replica_that_answers_again(start_server, tls_files
             assert transport.post(urls[0], "/", b"", 1.0, lambda: None)[1] == b"substitute"
         finally:
             is_recovered.set()
-        bodies = [transport.post(urls[0], "/", b"", 60.0, lambda: None)[1] for _ in range(MAX_SUBSTITUTE_REQUEST_COUNT)]
-    assert bodies == [b"substitute"] * (MAX_SUBSTITUTE_REQUEST_COUNT - 1) + [b"preferred"]
+        bodies = [transport.post(urls[0], "/", b"", 60.0, lambda: None)[1] for _ in range(MIN_SUBSTITUTE_REPLY_COUNT)]
+    assert bodies == [b"substitute"] * (MIN_SUBSTITUTE_REPLY_COUNT - 1) + [b"preferred"]
 
 
 def send_heartbeats_and_reply(handler, heartbeat_count, status, body):

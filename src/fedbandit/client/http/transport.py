@@ -20,7 +20,7 @@ from typing import Any, Protocol, cast, runtime_checkable
 
 from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
 from fedbandit.client.http.https_connection import RECEIVE_BYTES, HttpsConnection
-from fedbandit.client.sync.failover import MAX_SUBSTITUTE_REQUEST_COUNT
+from fedbandit.client.sync.failover import ReturnSchedule
 from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
@@ -110,7 +110,8 @@ class HttpsTransport:
         self._tls_context = create_tls_context(config.ca_certificate)
         self._connection: HttpsConnection | None = None
         self._requested_url = self._reply_url = ""
-        self._substitute_count = 0
+        self._return_schedule = ReturnSchedule()
+        self._is_return_due = False
         self._last_request: HedgedRequest[HttpsConnection] | None = None
         self._link_times = LinkTimes()
         self._hedge_urls: list[str] = []
@@ -197,11 +198,9 @@ class HttpsTransport:
         is_held = path == self._held_path or not waits_for_reply
         takes_heartbeats = self._is_store and not is_held
         kept = self._connection
-        self._substitute_count = self._substitute_count + 1 if kept and kept.replica_url != url else 0
-        is_selected = url == self._requested_url and self._substitute_count < MAX_SUBSTITUTE_REQUEST_COUNT
+        is_selected = url == self._requested_url and not self._is_return_due
         if kept is not None and not (is_selected and kept.is_reusable):
             self.close()
-            self._substitute_count = 0
         first_attempt, self._requested_url = start_attempt(url, self._connection), url
         self._last_request = request = HedgedRequest(
             first_attempt,
@@ -220,6 +219,7 @@ class HttpsTransport:
                 if winner := _advance_attempts(request, waits_for_reply=waits_for_reply):
                     request.select_winner(winner, time.monotonic())
                     self._connection, self._reply_url = winner, winner.replica_url
+                    self._is_return_due = self._return_schedule.record_reply(is_substitute=winner.replica_url != url)
                     return winner
                 _wait_for_connections(request.attempts, request.check_timers(time.monotonic()) - time.monotonic())
 

@@ -24,9 +24,9 @@ MIN_LONGEST_BACKOFF_S = 60.0
 """At `MAX_BACKOFF_S`, the remaining jitter spreads stores enough, and more would only add attempts."""
 BACKOFF_PER_OUTAGE_S = 1 / 16
 """The backoff limit grows with the outage, which bounds the traffic of a day of refusals."""
-MAX_SUBSTITUTE_REQUEST_COUNT = 8
-"""After this many replies from another replica, a store tries its first one again. Otherwise a rolling restart would
-leave two thirds of the connected stores on one replica."""
+MIN_SUBSTITUTE_REPLY_COUNT = 2
+"""One exchange, or a download and the hold that follows it."""
+MAX_SUBSTITUTE_REPLY_COUNT = 8
 MAX_LEARNED_URL_COUNT = 3
 _MAX_DOUBLING_COUNT = 20
 
@@ -40,12 +40,33 @@ def select_learned_urls(store_urls: bytes, store_id: str) -> list[str]:
     return sorted(urls, key=lambda url: hashlib.sha256(f"{store_id} {url}".encode()).digest())[:MAX_LEARNED_URL_COUNT]
 
 
+class ReturnSchedule:
+    """When a store tries its first URL again. Otherwise a rolling restart would leave one server with most stores.
+
+    Each failed return doubles the number of replies until the next, because it costs a connection.
+    """
+
+    def __init__(self) -> None:
+        self._reply_count, self._max_reply_count = 0, MIN_SUBSTITUTE_REPLY_COUNT
+
+    def record_reply(self, *, is_substitute: bool) -> bool:
+        """Return whether the next request goes to the first URL again."""
+        if not is_substitute:
+            self._reply_count, self._max_reply_count = 0, MIN_SUBSTITUTE_REPLY_COUNT
+            return False
+        self._reply_count += 1
+        if self._reply_count < self._max_reply_count:
+            return False
+        self._reply_count, self._max_reply_count = 0, min(2 * self._max_reply_count, MAX_SUBSTITUTE_REPLY_COUNT)
+        return True
+
+
 class Failover:
     def __init__(self, replica_urls: Sequence[str], random_source: random.Random, clock_scale: float) -> None:
         self._replica_urls = random_source.sample(replica_urls, len(replica_urls))
         self._configured_urls = self._preferred_urls = tuple(self._replica_urls)
         self._learned_urls: Sequence[str] = []
-        self._substitute_count = 0
+        self._return_schedule = ReturnSchedule()
         self._random_source = random_source
         self._max_backoff_s = min(MAX_BACKOFF_S, LONG_OUTAGE_BACKOFF_CAMPAIGN_S / clock_scale)
         self._base_timeout_s = MIN_TIMEOUT_S
@@ -76,7 +97,8 @@ class Failover:
         preferred_urls = tuple(dict.fromkeys(filter(None, (*urls, source_url, *self._configured_urls))))
         self._learned_urls = urls
         if preferred_urls != self._preferred_urls:
-            self._preferred_urls, self._replica_urls, self._substitute_count = preferred_urls, list(preferred_urls), 0
+            self._preferred_urls, self._replica_urls = preferred_urls, list(preferred_urls)
+            self._return_schedule = ReturnSchedule()
 
     @property
     def timeout_s(self) -> float:
@@ -86,9 +108,8 @@ class Failover:
 
     def record_success(self, duration_s: float) -> None:
         self._base_timeout_s = max(MIN_TIMEOUT_S, min(2 * duration_s, MAX_TIMEOUT_S), 0.7 * self._base_timeout_s)
-        self._substitute_count += self.replica_url != self._preferred_urls[0]
-        if self._substitute_count == MAX_SUBSTITUTE_REQUEST_COUNT:
-            self._replica_urls, self._substitute_count = list(self._preferred_urls), 0
+        if self._return_schedule.record_reply(is_substitute=self.replica_url != self._preferred_urls[0]):
+            self._replica_urls = list(self._preferred_urls)
         self.reset_backoff()
 
     def record_failure(self, duration_s: float, retry_after_s: float) -> float:

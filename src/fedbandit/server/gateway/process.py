@@ -12,6 +12,7 @@ import msgspec
 
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import decode_message
+from fedbandit.protocol.host_tuning import lower_priority
 from fedbandit.protocol.version import VERSION
 from fedbandit.replication.certificates import read_validity
 from fedbandit.server.channel import Channel
@@ -21,7 +22,7 @@ from fedbandit.server.gateway.link import RemoteCoreLink
 from fedbandit.server.gateway.messages import LINK_FORMAT, Hello, RelayedRequest, WorkerLoad
 from fedbandit.server.http import RequestParser
 from fedbandit.server.https import wait_for_listener
-from fedbandit.server.ingress import HEARTBEAT_INTERVAL_S, Heartbeat, Ingress, run_until_first_exit
+from fedbandit.server.ingress import HEARTBEAT_INTERVAL_S, NICENESS, Heartbeat, Ingress, run_until_first_exit
 from fedbandit.server.workers import WorkerPool, run_until_signal
 
 logger = logging.getLogger(__name__)
@@ -84,6 +85,7 @@ async def run_worker(connection: socket.socket, settings: WorkerSettings) -> Non
             supervisor.send((0, Heartbeat({})))
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
+    lower_priority(NICENESS)  # A replica may share the machine.
     config = load_gateway_config(Path(settings.config_path))
     expiry_s = read_validity(Path(config.certificate_path), Path(config.ca_path)).end.timestamp()
     first_index = settings.index % len(config.replicas)
