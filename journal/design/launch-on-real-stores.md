@@ -90,3 +90,42 @@ outcomes, so it takes nearly every store, and each may upload only once in ten m
 - The launch was taken to be bound by CPU time alone. Four shared cores cannot show 12,000 stores on one disk, or their `close`.
 - The stall meter's reads of `/proc` were suspected. They take 0.06 ms per second.
 - Rarer refreshes alone did not end the saturation: the time went to the views, and to the polling of waiting threads.
+
+## The first ten seconds, and the spread
+
+[campaign-time.md](campaign-time.md) has the whole campaign. Here 12,000 stores ran for 34 s on 32 quiet cores, three times each in turn:
+
+| Commit | Uploads after 7 s | Increments in the first model | Useful view, median store | 90% | Regret per store |
+|---|---|---|---|---|---|
+| `c9135744` | 145 to 160 | 314 to 459 | 19.4, 18.9, 18.4 s | 21 to 23 s | 6.52, 6.11, 6.49 |
+| `1a76e157`: the first runs wait 1 s and not 5, and no model is published while its rows multiply | 987 to 989 | 1,052 to 1,388 | 10.4, 9.1, 10.3 s | 14 to 16 s | 5.88, 5.45, 5.62 |
+
+The two changes were measured together, and the simulator has no publication policy. The slowest tenth were the busiest stores: they upload first,
+and the view of their acknowledgement restarted the minimum download interval of 9.4 s. One without a new section no longer does.
+
+Simulated with steps of 1 s, 20 seeds, regret over that of the start, each ± 0.025:
+
+| Variant | After 120 s | Kept |
+|---|---|---|
+| A wait of 1 s | 0.95 | Yes. If outcomes take 3 s or 15 s, it gives 1.05 ± 0.04 and 1.01 ± 0.05 |
+| Also a first panel of 8,400 | 0.90 | No: the gain is gone after 900 s, and it makes a tenth more uploads |
+| Also runs that last 2.5 s, and so grow with a store's traffic | 0.88 | No: it needs a field in the model |
+| The larger panel, and a run ends once the view no longer asks for its offer | 0.86 | No: with late outcomes, a weight falls because runs are pending |
+| All of these, with shorter runs | 0.83 | No |
+
+**Wrong guess: that the launch's excess arises in its first seconds.** Of 6.6 per store over 0.3.0's `centralized`, 0.9 arose in 30 s and 3.9 after 300 s, and
+ε = 100 did not lower it. The chain put the spread between stores at 0.012 for a true 0.04, so stores kept the chain's best offer. There were two causes.
+
+- With one run per store, only the sum of the level's variance and the spread shows. The level kept its prior of 0.08, for a true 0.04, and took it all. Now the sum is split by both priors.
+- The allowance for faulty outliers discounted the upper tail of honest noise. In synthetic runs with 1.3, 3 and 6 expected redemptions, a spread of 0.04 came out as −0.06, 0.01 and 0.03.
+  The discount now falls with the share of the noise. Applying that to the fit of the outliers too let faulty stores prove tails, and was undone.
+
+| 12 seeds, 900 s, with the wait of 1 s and the larger panel | Neither | The split | The discount | Both | The spread held at its truth (8 seeds) |
+|---|---|---|---|---|---|
+| Regret, each ± 0.035 | 1 | 0.95 | 0.96 | 0.94 | 0.84 |
+
+Before that last correction, both changes gave these ratios of mean regret: `launch` 0.87 (8 runs), five random chains 0.92, `retail` and `hard` 0.92 (4), and
+**`standard` 1.04** (6), where `similar-stores` lost up to 13%. In synthetic runs with 1.5 expected redemptions, the worst of five values from 1% of the stores raises the spread to 0.17,
+and before to 0.44. The search of `benchmarks.faulty_stores` was not repeated.
+
+Runs of two offers, which would separate the level from the spread, lost 5% ± 2%: the busy stores are used up by then.

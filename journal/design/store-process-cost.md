@@ -83,6 +83,20 @@ The last row almost ended the idea of gaps: alone, it gains little. Its first ve
 32-byte class, where the loop's own integers take blocks, it evidently never found one, and two launchers grew to 40 GiB each.
 The loop now counts bytes by pool and has a limit. On Python 3.11, reference counts dominate, and memory is still above `baseline`.
 
+### With the learner of cohorts
+
+A store had grown to 4.4 MiB, and 12,000 no longer fitted. `perf record -e page-faults -d` names the function that first writes each page. Of about 1,130
+pages, 282 were written by the interpreter's loop, 92 by `_Py_Instrument`, which marks each code object that has not run since the tracing, and 55 by
+`_PyObject_InitializeDict`, which shrinks a class's shared keys for its first 30 instances.
+
+| Change, with 40 stores | Pages |
+|---|---|
+| Copy only the code objects, also those that the temporary store does not run, and make 30 instances of each class (measured together) | 914 |
+| The temporary store also uploads | Not measured by itself |
+
+Private memory went from 4.4 to 3.7 MiB at the start, and is 4.1 MiB after 15 minutes. Page tables and mappings add 0.55 MiB. Of the rest, OpenSSL's
+reference counts take about 60 pages, and the background thread's thread-local storage 22.
+
 ### Forking
 
 One launcher slowed from 10 ms to over 100 ms per fork near 10,000 children, and had not finished after 5 minutes. It
