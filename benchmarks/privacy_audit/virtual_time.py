@@ -251,7 +251,9 @@ def merge_cohorts(coordinator: Coordinator, honest_servers: tuple[str, ...], sam
 def compute_exact_values(scenario: Scenario, client_class: type[StoreClient]) -> tuple[np.ndarray, np.ndarray, float]:
     """Return the values of both histories without noise, and the largest privacy loss under the charged noise."""
     absent, present = (run_history(scenario, client_class, add_no_noise, is_eligible) for is_eligible in (False, True))
-    return absent.values, present.values, float(absent.epsilons @ np.abs(present.values - absent.values))
+    count = min(len(absent.values), len(present.values))  # A difference is a leak, which the metadata shows.
+    first, second = absent.values[:count], present.values[:count]
+    return first, second, float(absent.epsilons[:count] @ np.abs(second - first))
 
 
 @functools.cache
@@ -286,5 +288,6 @@ def run_trial(scenario: Scenario, client_class: type[StoreClient], sampler: Samp
     scenario = find_worst_case(scenario, client_class)
     observed = run_history(scenario, client_class, sampler, is_eligible)
     absent, present, _ = compute_exact_values(scenario, client_class)
-    score = observed.epsilons @ (np.abs(observed.values - absent) - np.abs(observed.values - present))
+    values, epsilons = observed.values[: len(absent)], observed.epsilons[: len(absent)]
+    score = epsilons @ (np.abs(values - absent) - np.abs(values - present))
     return {SCORE: round(float(score), 9)} | describe_metadata(observed.link)
