@@ -69,7 +69,12 @@ def plan_grants(state: CoordinatorState) -> Iterator[GrantRound | ReclaimQuotas 
         return
     number, stores = quotas.round_count + 1, _StoreTable(state)
     yield from stores.read_accounts(state)
-    if not any(stores.select_stores(each).any() for each in tranches if any(each.counts)):
+    for tranche in tranches:
+        if any(tranche.counts):
+            yield None
+            if stores.select_stores(tranche).any():
+                break
+    else:
         return
     due = [each for each in _list_tranches(state, BATCH_FACTOR) if any(each.counts)]
     if (new_round := (yield from _build_round(stores, due, epoch, number))).tranches:

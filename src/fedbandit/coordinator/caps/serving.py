@@ -28,6 +28,8 @@ def build_quota_grant(state: CoordinatorState, store_index: int, known: KnownSec
         if not received_count < each.number <= quotas.released_count or store_index >= len(each.rate_classes):
             continue
         rows, is_included = each.rows, [mask[byte_index] >> bit_index & 1 for mask in each.masks]
+        if not any(is_included):
+            continue
         if not all(is_included):
             rows = rows[np.array(is_included, bool)[rows["mask_index"]]]
         offsets = compute_offsets(rows["seed"], np.array([store_index], np.uint64))
