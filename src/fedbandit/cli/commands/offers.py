@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, add_date_options, add_flyer_options
+from fedbandit.cli.offer_caps import list_caps, resume_caps, warn_about_suspended_grants
 from fedbandit.cli.offer_results import list_campaigns, rank_offers
 from fedbandit.cli.output import json_option, print_table, write_json
-from fedbandit.cli.profile_warnings import warn_about_time_zones
+from fedbandit.cli.profile_warnings import warn_about_offers_without_stores, warn_about_time_zones
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import (
     format_minute,
@@ -72,6 +73,8 @@ def list_offers(session: AdminSession, json_path: Path | None) -> None:
 
 command.add_command(rank_offers)
 command.add_command(list_campaigns)
+command.add_command(list_caps)
+command.add_command(resume_caps)
 
 
 @command.command("import")
@@ -222,9 +225,10 @@ def _upsert_offers(
 ) -> None:
     """`build_offers` gets the listed offers, and returns those to add or replace with their `copied_fields`."""
     differences: list[tuple[str, str, str]] = []
+    offers: list[Offer] = []
 
     def plan_change() -> Change:
-        nonlocal differences
+        nonlocal differences, offers
         catalogue = session.client.get_catalogue()
         offers, copied_fields = build_offers(catalogue.offers)
         plan = plan_import(offers, catalogue, retires_others=retires_others)
@@ -237,6 +241,9 @@ def _upsert_offers(
         summary = session.run_transaction(lambda _: plan_change())
     if differences:
         print_table(("action", "offer_id", "detail"), differences)
+    warn_about_offers_without_stores(session, offers)
+    if any(offer.has_cap for offer in offers):
+        warn_about_suspended_grants(session.client.get_caps())
     if is_dry_run:
         click.echo(f"Dry run, nothing was changed. Offers: {_format_summary(summary)}.")
     else:
