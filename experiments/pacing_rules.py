@@ -2,7 +2,8 @@
 
     python -m benchmarks.regret caps -l experiments.pacing_rules:create_learner
 
-The constants below select a rule. journal/design/pacing.md has the results.
+The constants below select a rule. None has the boost of `pacing.compute_pace`, but `MAX_PACE` gives one.
+journal/design/pacing.md has the results.
 """
 
 import numpy as np

@@ -28,6 +28,8 @@ class ContextualPeer(Learner):
 
         if settings.eligibility < 1:
             raise ValueError(f"eligibility is {settings.eligibility}; this learner supports only 1")
+        if campaign.caps is not None:
+            raise ValueError("the workload has caps; this learner does not count its prints")
         self._values, self._delay_s = campaign.offer_value, settings.redemption_delay_s
         arguments = f"--cb_explore_adf {ARGUMENTS} --quiet"
         self._workspaces = [Workspace(arguments) for _ in range(campaign.store_count)]
