@@ -5,9 +5,11 @@ from collections import Counter
 from dataclasses import replace
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
+from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.store import pacing, parameters
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.learner import StoreLearner
@@ -16,7 +18,7 @@ from fedbandit.learning.store.pacing import Quota
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
 from tests.learning.matched_store import MatchedStore
-from tests.learning.samples import START_S, create_catalogue
+from tests.learning.samples import START_S, create_catalogue, draw_panel_evidence
 from tests.learning.test_planner import PlannedStore
 
 LIFTS = [1.0, 3.0, 8.0, 16.0]
@@ -166,3 +168,12 @@ def test_planner_cuts_a_run_to_its_reserve_and_skips_a_far_smaller_one():
     store.status = replace(store.status, shared_limits={"1": 3, "2": 12})
     store.run_for(1_000)
     assert Counter(store.shared) == {"0": 10, "2": 12}
+
+
+def test_view_promises_no_pending_evidence_on_a_capped_offer():
+    table, chain = draw_panel_evidence(np.full(4, 0.05), np.random.default_rng(0), 3000, 10, 2, 100, 0.2)
+    first, *others = chain.catalogue.offers
+    offers = msgspec.structs.replace(first, print_cap=100), *others
+    chain = replace(chain, catalogue=msgspec.structs.replace(chain.catalogue, offers=offers))
+    variances = estimate_models(table, chain, None).models[0].prior.pending_variance
+    assert variances[0] < 1e-6 < variances[1:].min()

@@ -51,6 +51,8 @@ def build_catalogue(campaign: Campaign, settings: Settings) -> Catalogue:
             end_s,
             settings.outcome_window_s,
             min_delay_s=settings.min_delay_s,
+            print_cap=campaign.get_offer_cap(number, "print"),
+            redemption_cap=campaign.get_offer_cap(number, "redemption"),
             category=str(labels[0, number]),
             brand=str(labels[1, number]),
         )

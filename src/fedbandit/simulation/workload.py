@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from tokenize import TokenError
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
+from fedbandit.protocol.limits import MAX_CAP, MAX_OFFER_COUNT, MAX_SEGMENT_COUNT, MAX_STORE_COUNT
 
 MAX_UNPACKED_BYTES = 8 * 2**30
 MAX_DURATION_S = 3660 * DAY_S
@@ -71,6 +71,11 @@ class Campaign:
     @property
     def offer_count(self) -> int:
         return len(self.offer_value)
+
+    def get_offer_cap(self, offer: int, kind: Literal["print", "redemption"]) -> int | None:
+        """Return it as an `Offer` has it."""
+        cap = math.inf if self.caps is None else getattr(self.caps, f"offer_{kind}_cap")[offer]
+        return None if cap == math.inf else int(min(cap, MAX_CAP))
 
     @property
     def segment_count(self) -> int:

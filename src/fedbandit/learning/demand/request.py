@@ -114,6 +114,9 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
     supplied = (deficit + pending) * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LARGE_CHAIN_SIZE)
     # If even the chain's evidence takes a day, one store cannot learn a mean before it.
     resolved_share = np.maximum(supplied / (1 + supplied), weight * min(runs.cycle_s / DAY_S, 1.0))
+    # A capped offer's reserve may allow no run, so its stores must not wait for the chain.
+    capped_numbers = [offer.number for offer in chain.catalogue.offers if offer.has_cap]
+    resolved_share = resolved_share * ~np.isin(offers.numbers, capped_numbers)
     demands = probes, survey, *anchors.plan_anchors(fit, supply, yields, stakes, survey_runs, weight)
     return Request(demands, download_interval_s, resolved_share, response_s, history)
 

@@ -10,7 +10,6 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import HOUR_S
-from fedbandit.protocol.limits import MAX_CAP
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.simulation.customers import DEFAULT_KEYED_SHARE, get_outcome_window_s
 from fedbandit.simulation.fleet.messages import ContextTable, StorePlan
@@ -165,8 +164,6 @@ def build_catalogue(workload: Workload, start_s: float, conditions: Conditions) 
     offers = []
     for index, value in enumerate(workload.offer_value.tolist()):
         begin_s, end_s = np.clip([workload.offer_start_s[index], workload.offer_end_s[index]], 0, workload.duration_s)
-        caps = [int(min(each[index], MAX_CAP)) if each[index] < math.inf else None for each in workload.caps or ()]
-        print_cap, redemption_cap = caps or (None, None)
         offers.append(
             Offer(
                 f"offer-{index}",
@@ -175,8 +172,8 @@ def build_catalogue(workload: Workload, start_s: float, conditions: Conditions) 
                 end_s=start_s + float(end_s) if begin_s < end_s < workload.duration_s else None,
                 outcome_window_s=get_outcome_window_s(conditions.redemption_delay_s),
                 is_paused=bool(begin_s >= end_s),
-                print_cap=print_cap,
-                redemption_cap=redemption_cap,
+                print_cap=workload.get_offer_cap(index, "print"),
+                redemption_cap=workload.get_offer_cap(index, "redemption"),
             )
         )
     return Catalogue(tuple(offers), start_s, start_s + workload.duration_s)
