@@ -14,6 +14,7 @@ from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.attainable_value import compute_attainable_values, compute_demand
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import list_learner_names, simulate_learner
+from fedbandit.simulation.learners.local_only import LocalOnlyLearner
 from fedbandit.simulation.retail_chains import RetailChain, generate_retail_chain
 from fedbandit.simulation.workload import Caps, build_workload, save_workload
 
@@ -110,3 +111,21 @@ def test_small_redemption_cap_holds_with_late_redemptions():
     workload = set_caps(workload, redemptions={int(compute_demand(workload)[1].argmax()): 800})
     result = simulate_learner(workload, "local-only", replace(SETTINGS, redemption_delay_s=DAY_S))
     assert 0.85 < result.statistics["max_redemption_delivery"] < 1.1  # Its deviation is 4%.
+
+
+def test_small_batches_of_a_capped_offer_do_not_make_its_customers_rarer():
+    """Regret is summed over the contexts that are drawn, and the attainable value over all of them."""
+    chain = replace(CHAIN, store_count=4, day_count=2, checkouts_per_day=(20_000.0, 30_000.0), cap_counts=(0, 0))
+    workload = generate_retail_chain(chain, 0)
+    workload = set_caps(workload, redemptions={int(compute_demand(workload)[1].argmax()): 750})
+    customers = []
+
+    def create_learner(campaign, settings):
+        learner = LocalOnlyLearner(campaign, settings)
+        run_step = learner.run_step
+        learner.run_step = lambda step: (customers.append(step.customers), run_step(step))
+        return learner
+
+    result = run_learner(workload, create_learner, SETTINGS)
+    expected = np.minimum(customers[0].streams["rate_sum"].sum(axis=0), workload.caps[1]) @ workload.offer_value
+    assert (result.best_value - result.regret).sum() == pytest.approx(expected, rel=0.03)

@@ -143,18 +143,20 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
             for each in range(column_count):
                 paces[each] = compute_column_pace(table, step.quotas, store, each)
             stream = contexts.streams[chain_store]
+            context = customer_class = equal_count = 0
             while count > 0:
-                context, customer_class = (
-                    _draw_integer(stream, len(contexts.levels)),
-                    _draw_integer(stream, class_count),
-                )
+                # A context lasts for a fixed number of customers. Otherwise a small batch would make it rarer.
+                if equal_count == 0:
+                    context = _draw_integer(stream, len(contexts.levels))
+                    customer_class = _draw_integer(stream, class_count)
+                    equal_count = min(count, max(1, counts[row] // MIN_DRAW_COUNT))
                 column, best_score = -1, 0.0
                 for each in range(column_count):
                     score = step.class_values[customer_class, each] * indexes[store, each] * paces[each]
                     score *= contexts.factors[store, contexts.levels[context, each], each]
                     if score > best_score:
                         column, best_score = each, score
-                batch_size = min(count, max(1, counts[row] // MIN_DRAW_COUNT))
+                batch_size = equal_count
                 if column >= 0:
                     level = int(contexts.levels[context, column])
                     lift = contexts.cells[match_layout.LIFT, store, level, column]
@@ -170,7 +172,7 @@ def _compile_decisions() -> tuple[Callable[..., None], Callable[..., IntArray]]:
                     step.regret[chain_store] += batch_size * _get_best_value(
                         step, contexts, chain_store, context, customer_class
                     )
-                count -= batch_size
+                count, equal_count = count - batch_size, equal_count - batch_size
                 _sample_levels(step, contexts, store, batch_size)
 
     @compile_kernel
