@@ -1,5 +1,6 @@
 import random
 
+import numpy as np
 import pytest
 
 from fedbandit.learning.store.learner import StoreLearner
@@ -22,3 +23,23 @@ def test_best_of_many_eligible_offers_has_the_highest_index(offer_count, eligibl
         if rng.random() < 0.1:
             ranking.add_decision(str(column := rng.randrange(offer_count)))
             ranking.add_redemption(column)
+
+
+@pytest.mark.parametrize("offer_count", [1, 2, 15, 16, 17, 150])
+def test_leader_has_the_highest_index_in_every_block(offer_count):
+    rng, learner = np.random.default_rng(offer_count), StoreLearner(0.0)
+    offers = tuple(Offer(str(number), number, value=rng.uniform(1, 1.1)) for number in range(offer_count))
+    learner.set_offers(Catalogue(offers), None, 0.0)
+    learner.advance(0.0)
+    ranking = learner.ranking
+    for _ in range(1_500):
+        column = int(rng.integers(offer_count))
+        match rng.integers(10):
+            case 0:
+                ranking.add_redemption(column)
+            case 1:
+                ranking.set_value(column, float(rng.choice([0.0, 1.0, 1.2])))
+            case _:
+                ranking.add_decision(ranking.leader_id or "")
+        scores = [ranking._compute_index(each) for each in range(offer_count)]
+        assert (0.0 if ranking.leader_id is None else scores[int(ranking.leader_id)]) == pytest.approx(max(scores))

@@ -37,6 +37,11 @@ class Ranking:
         indexes[is_active] = values[is_active] * compute_index(*table[:, is_active], self._parameters)  # type: ignore[call-arg]
         indexes = np.where(values > 0, indexes, INACTIVE)
         self._indexes: list[float] = indexes.tolist()
+        # In blocks of about the square root of the offers, a new leader takes that many steps.
+        self._block_size = size = math.isqrt(len(values)) + 1
+        blocks = np.append(indexes, np.full(size**2 - len(values), INACTIVE)).reshape(size, size)
+        self._blocks: list[list[float]] = blocks.tolist()
+        self._block_maxima: list[float] = blocks.max(axis=1).tolist()
         self.leader_id: str | None = None
         self._leader = -1
         self._runner_up_bound = INACTIVE  # At least the highest index other than the leader's.
@@ -78,7 +83,7 @@ class Ranking:
         if value:
             self._update_index(column)
         else:
-            self._indexes[column] = INACTIVE
+            self._set_index(column, INACTIVE)
         if column == self._leader:
             self._cleared_count = 0.0
             if self._indexes[column] <= self._runner_up_bound:
@@ -128,7 +133,7 @@ class Ranking:
 
     def _update_index(self, column: int) -> float:
         index: float = self._values[column] * compute_index(*self._counters[column], self._parameters)  # type: ignore[call-arg, arg-type]
-        self._indexes[column] = index
+        self._set_index(column, index)
         if index > self._shortlist_bound and self._offer_ids[column] not in self._shortlist:
             self._shortlist_bound = math.inf
         return index
@@ -154,13 +159,27 @@ class Ranking:
                 return
             self._lookahead_count //= 4
 
+    def _set_index(self, column: int, index: float) -> None:
+        """The leader's entry in its block stays `INACTIVE`."""
+        self._indexes[column] = index
+        if column != self._leader:
+            self._set_block_entry(column, index)
+
+    def _set_block_entry(self, column: int, index: float) -> None:
+        number, offset = divmod(column, self._block_size)
+        block = self._blocks[number]
+        block[offset] = index
+        self._block_maxima[number] = max(block)
+
     def _find_leader(self) -> None:
-        self._set_leader(self._indexes.index(max(self._indexes)))
+        if self._leader >= 0:
+            self._set_block_entry(self._leader, self._indexes[self._leader])
+        number = self._block_maxima.index(best_index := max(self._block_maxima))
+        self._set_leader(number * self._block_size + self._blocks[number].index(best_index))
 
     def _set_leader(self, column: int) -> None:
-        indexes, best_index = self._indexes, self._indexes[column]
-        self.leader_id, self._leader = (None, -1) if best_index == INACTIVE else (self._offer_ids[column], column)
+        is_active = self._indexes[column] != INACTIVE
+        self.leader_id, self._leader = (self._offer_ids[column], column) if is_active else (None, -1)
         self._cleared_count, self._lookahead_count = 0.0, 0
-        indexes[column] = INACTIVE
-        self._runner_up_bound = max(indexes)
-        indexes[column] = best_index
+        self._set_block_entry(column, INACTIVE)
+        self._runner_up_bound = max(self._block_maxima)
