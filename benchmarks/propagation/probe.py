@@ -1,4 +1,4 @@
-"""Uploads that run beside the changes, one after the other."""
+"""Uploads that run beside the changes, one after the other, each on a new connection like a store's."""
 
 import asyncio
 import random
@@ -32,8 +32,8 @@ def run_uploads(
                     link.close()
                     await asyncio.sleep(failover.record_failure(0.0, 0.0))
             intervals.append((start_s, time.time()))
+            link.close()
             await asyncio.sleep(start_s + PROBE_INTERVAL_S - time.time())
-        link.close()
         return intervals
 
     async def post_request(link: Link, failover: Failover, request: bytes) -> bool:

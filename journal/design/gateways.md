@@ -172,7 +172,5 @@ uploaded, obeyed a recall and resent after a restore through two gateways.
   for good a connection every second reply, so each failed return doubles the count, up to eight.
 - **`status` warns of a `gateway.toml` that lacks a replica.** The `Hello` states how many addresses the worker started with. Comparing the addresses themselves would also find a replica
   that has moved, but would warn wrongly wherever a gateway reaches a replica under another name.
-
-## Next steps
-
-1. **A patch crosses a link once for each store.** A response has one shared range, the model. After a change that the replicas had not retained, 5.3 kB of patch tripled the links' traffic, to 840 Mbit/s for each replica.
+- **A patch crossed a link once for each store.** After a change that the replicas had not retained, 5.3 kB of patch tripled the links' traffic, to 840 Mbit/s for each replica.
+  A response still has one shared range, which is now the larger of its model and its part of the patch.

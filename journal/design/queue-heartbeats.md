@@ -39,7 +39,8 @@ handshakes, and each exchange then needs many task polls. So new stores overtake
 | **A filter that drops a share of SYNs, from 0 at a lag of 30 ms to all at 100 ms** | The lag stays below about 0.13 s. With a CPU of its own for the gateway, 600 hedges for 4,000 stores |
 
 The lag is the median time of a body's read, because nearly every body has arrived with its head. The minimum was tried first, and fell to zero at the end of each convoy of reads. The share is proportional
-because a drop takes effect only two round trips later. The client also gives a TLS handshake 0.5 s instead of 0.2, and a reply 2.5 handshake times instead of 1.25. A frozen server thus costs its stores 0.3 s more.
+because a drop takes effect only two round trips later. Nothing is dropped while the machine accepts under 300 connections a second: after a recall, 12,000 open connections caused the lag, and the filter only
+starved the uploads' new ones (230 timeouts against 18, one run each). The client also gives a TLS handshake 0.5 s instead of 0.2, and a reply 2.5 handshake times instead of 1.25. A frozen server thus costs its stores 0.3 s more.
 
 ## Measured
 

@@ -1,14 +1,15 @@
 import asyncio
+import random
 import socket
 
 from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.protocol.codec import decode_message, encode_message
-from fedbandit.protocol.view import compute_tag
+from fedbandit.protocol.view import PatchPart, Section, compute_tag
 from fedbandit.server.channel import Channel
 from fedbandit.server.http import Response
-from fedbandit.server.shared_ranges import SharedRanges, mark_shared_range
+from fedbandit.server.shared_ranges import SharedRanges, mark_larger_section, mark_shared_range
 
 MODELS = [bytes([index]) * (2_200 + 200 * index) for index in range(5)]
 
@@ -28,6 +29,17 @@ def test_receiver_restores_every_body_although_both_caches_evict(parts, max_byte
 def test_model_is_sent_once():
     sender, response = SharedRanges(), build_response(b"view", MODELS[4])
     assert [len(sender.remove_range(response).body) for _ in range(3)] == [3_010, 10, 10]
+
+
+def test_each_part_of_a_patch_is_sent_once_if_it_is_larger_than_the_model():
+    sender, receiver, sent_lengths = SharedRanges(), SharedRanges(), []
+    patch, model = random.Random(0).randbytes(9_000), Section.from_bytes(MODELS[4])
+    for offset, length in [(0, 4_000), (4_000, 4_000), (0, 5_000), (0, 2_900)] * 2:
+        part = PatchPart(compute_tag(patch), len(patch), offset, patch[offset : offset + length])
+        response = mark_larger_section(Response(200, model.encoded + part.data), model, part)
+        sent_lengths.append(len((sent := sender.remove_range(response)).body))
+        assert receiver.restore_range(sent).body == response.body
+    assert sent_lengths == [7_000, 7_000, 8_000, 5_900, 3_000, 3_000, 3_000, 2_900]
 
 
 def test_channel_splits_a_batch_at_the_frame_limit():

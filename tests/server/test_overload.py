@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from fedbandit.server.overload import (
+    AVERAGING_S,
     BACKLOG,
-    CPU_AVERAGING_S,
     MAX_BUSY_CONNECTION_COUNT,
     MAX_QUEUED_COUNT,
     MAX_TLS_LAG_S,
@@ -20,6 +20,7 @@ from fedbandit.server.overload import (
     Utilization,
     choose_limits,
     estimate_descriptor_count,
+    read_accept_count,
     set_syn_filter,
 )
 
@@ -45,13 +46,14 @@ def test_requests_with_heartbeats_cause_no_drop_until_the_queue_is_long():
 @pytest.mark.parametrize(
     ("load", "expected_share"),
     [
-        (Utilization(1.0, 500, MIN_TLS_LAG_S), 0),
-        (Utilization(1.0, 500, (MIN_TLS_LAG_S + MAX_TLS_LAG_S) / 2), 0.5),
-        (Utilization(1.0, 500, 9.0), 1),
-        (Utilization(0.01, 500, 9.0), 0),
-        (Utilization(1.0, 5, 9.0), 0),
+        (Utilization(1.0, 500, MIN_TLS_LAG_S, 2_000), 0),
+        (Utilization(1.0, 500, (MIN_TLS_LAG_S + MAX_TLS_LAG_S) / 2, 2_000), 0.5),
+        (Utilization(1.0, 500, 9.0, 2_000), 1),
+        (Utilization(0.01, 500, 9.0, 2_000), 0),
+        (Utilization(1.0, 5, 9.0, 2_000), 0),
+        (Utilization(1.0, 500, 9.0, 10), 0),
     ],
-    ids=["no-lag", "some-lag", "long-lag", "stalled-bodies", "few-connections"],
+    ids=["no-lag", "some-lag", "long-lag", "stalled-bodies", "few-connections", "no-new-connections"],
 )
 def test_share_of_dropped_connections_follows_the_lag_of_a_busy_worker(load, expected_share):
     assert choose_limits(load) == (BACKLOG, expected_share)
@@ -77,7 +79,7 @@ def test_admission_starts_earlier_only_while_the_core_uses_its_cpu():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         for core.read_core_cpu_s, is_limiting in ((lambda: 0.0, False), (time.monotonic, True)):
             admission = AdmissionControl(listener, core)
-            time.sleep(CPU_AVERAGING_S)
+            time.sleep(AVERAGING_S)
             admission.update_limits()
             assert admission.is_limiting == is_limiting
 
@@ -88,6 +90,15 @@ def test_descriptor_estimate_follows_the_open_files():
         for _ in range(640):
             stack.enter_context(open(os.devnull))
         assert estimate_descriptor_count(8_192) - initial_count == pytest.approx(640, abs=2 * SAMPLING_STEP)
+
+
+def test_accept_count_includes_new_connections():
+    initial_count = read_accept_count()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        for _ in range(20):
+            with socket.create_connection(listener.getsockname()):
+                listener.accept()[0].close()
+    assert read_accept_count() >= initial_count + 20
 
 
 def test_syn_filter_drops_new_connections_and_passes_accepted_ones():

@@ -19,6 +19,8 @@ MAX_BUSY_CONNECTION_COUNT = 900
 """Without those that wait for the core. Just under a second of a worker's capacity."""
 MIN_BUSY_CONNECTION_COUNT = 100
 """With fewer, a lag shows a pause of the host or a slow link."""
+MIN_BUSY_ACCEPTS_PER_S = 300
+"""Of the whole machine. Below it, a lag comes from open connections, and dropping new ones would only starve them."""
 MIN_TLS_LAG_S = 0.03
 """A batch alone takes up to 0.02 s."""
 MAX_TLS_LAG_S = 0.1
@@ -36,7 +38,7 @@ MAX_CORE_QUEUE_LENGTH = 4_000
 SATURATED_CORE_CPU_FRACTION = 0.6
 SATURATED_LIMIT_SHARE = 0.45
 """Of that limit, while the core is saturated. A longer queue only makes stores without heartbeats hedge."""
-CPU_AVERAGING_S = 0.2
+AVERAGING_S = 0.2
 SAMPLED_DESCRIPTOR_COUNT = 8_192
 """Beyond the most held requests so far. The kernel assigns the lowest free descriptor."""
 SAMPLING_STEP = 32
@@ -60,6 +62,16 @@ def estimate_descriptor_count(end: int) -> int:
         poller.register(descriptor, 0)
     closed_count = sum(events == select.POLLNVAL for _, events in poller.poll(0))
     return (len(descriptors) - closed_count) * SAMPLING_STEP
+
+
+def read_accept_count() -> int:
+    """Return how many TCP connections this machine has accepted, or 0 if it does not say."""
+    try:
+        with open("/proc/net/snmp", "rb") as file:
+            names, values = (line.split() for line in file if line.startswith(b"Tcp:"))
+    except OSError:
+        return 0
+    return int(values[names.index(b"PassiveOpens")])
 
 
 def find_cpu_clock(pid: int) -> int:
@@ -97,12 +109,27 @@ class LagMeter:
         return self._lag_s
 
 
+class _Rate:
+    """Of a counter, averaged over about `AVERAGING_S`."""
+
+    def __init__(self, count: float) -> None:
+        self.average = self.latest = 0.0
+        self._count, self._update_s = count, time.monotonic()
+
+    def update_count(self, count: float) -> None:
+        change, elapsed_s = count - self._count, (now_s := time.monotonic()) - self._update_s
+        self.latest = change / elapsed_s
+        self.average += (change - self.average * elapsed_s) / max(elapsed_s, AVERAGING_S)
+        self._count, self._update_s = count, now_s
+
+
 class Utilization(NamedTuple):
     cpu_fraction: float
     connection_count: int = 0
     """Without those that are held or queued."""
     tls_lag_s: float = 0.0
     """How long a request waits for the thread that also does the handshakes."""
+    accepts_per_s: float = 0.0
     core_cpu_fraction: float = 0.0
     queue_share: float = 0.0
     queued_count: int = 0
@@ -118,7 +145,7 @@ def choose_limits(load: Utilization) -> tuple[int, float]:
     limit_share = SATURATED_LIMIT_SHARE if load.core_cpu_fraction > SATURATED_CORE_CPU_FRACTION else 1.0
     if load.queue_share > limit_share or load.queued_count > MAX_QUEUED_COUNT:
         return backlog, 1.0
-    if not is_busy or load.connection_count < MIN_BUSY_CONNECTION_COUNT:
+    if not is_busy or load.connection_count < MIN_BUSY_CONNECTION_COUNT or load.accepts_per_s < MIN_BUSY_ACCEPTS_PER_S:
         return backlog, 0.0
     drop_share = (load.tls_lag_s - MIN_TLS_LAG_S) / (MAX_TLS_LAG_S - MIN_TLS_LAG_S)
     return backlog, round(min(max(drop_share, 0.0), 1.0) * DROP_STEP_COUNT) / DROP_STEP_COUNT
@@ -167,10 +194,10 @@ class AdmissionControl:
         self._socket = listening_socket
         self._core_load = core_load
         self._descriptors_per_connection = descriptors_per_connection
-        self._backlog, self._drop_share, self._cpu_fraction = BACKLOG, 0.0, 0.0
+        self._backlog, self._drop_share = BACKLOG, 0.0
         self._descriptor_end = 0
-        self._update_s, self._cpu_s = time.monotonic(), time.process_time()
-        self._core_cpu_s, self._core_cpu_fraction = core_load.read_core_cpu_s(), 0.0
+        self._cpu, self._core_cpu = _Rate(time.process_time()), _Rate(core_load.read_core_cpu_s())
+        self._accepts = _Rate(read_accept_count())
 
     @property
     def is_limiting(self) -> bool:
@@ -178,22 +205,25 @@ class AdmissionControl:
 
     def update_limits(self, tls_lag_s: float = 0.0) -> None:
         """Call this periodically while requests arrive or `is_limiting`."""
-        now_s, cpu_s, core_cpu_s = time.monotonic(), time.process_time(), self._core_load.read_core_cpu_s()
-        elapsed_s = now_s - self._update_s
-        self._cpu_fraction = _update_cpu_fraction(self._cpu_fraction, cpu_s - self._cpu_s, elapsed_s)
-        cpu_fraction = max(self._cpu_fraction, (cpu_s - self._cpu_s) / elapsed_s)
-        self._core_cpu_fraction = _update_cpu_fraction(
-            self._core_cpu_fraction, core_cpu_s - self._core_cpu_s, elapsed_s
-        )
-        self._update_s, self._cpu_s, self._core_cpu_s = now_s, cpu_s, core_cpu_s
+        self._cpu.update_count(time.process_time())
+        self._core_cpu.update_count(self._core_load.read_core_cpu_s())
+        is_busy = (cpu_fraction := max(self._cpu.average, self._cpu.latest)) > BUSY_CPU_FRACTION
+        if is_busy:
+            self._accepts.update_count(read_accept_count())
         held_count, queued_count = self._core_load.get_held_count(), self._core_load.get_queued_count()
         held_descriptor_count = held_count * self._descriptors_per_connection
         self._descriptor_end = max(self._descriptor_end, held_descriptor_count + SAMPLED_DESCRIPTOR_COUNT)
-        descriptor_count = estimate_descriptor_count(self._descriptor_end) if cpu_fraction > BUSY_CPU_FRACTION else 0
+        descriptor_count = estimate_descriptor_count(self._descriptor_end) if is_busy else 0
         connection_count = descriptor_count // self._descriptors_per_connection - held_count - queued_count
         queue_share = self._core_load.get_queue_share()
         load = Utilization(
-            cpu_fraction, connection_count, tls_lag_s, self._core_cpu_fraction, queue_share, queued_count
+            cpu_fraction,
+            connection_count,
+            tls_lag_s,
+            self._accepts.average,
+            self._core_cpu.average,
+            queue_share,
+            queued_count,
         )
         backlog, drop_share = choose_limits(load)
         if backlog != self._backlog:
@@ -202,7 +232,3 @@ class AdmissionControl:
         if drop_share != self._drop_share and sys.platform == "linux":
             self._drop_share = drop_share
             set_syn_filter(self._socket, drop_share)
-
-
-def _update_cpu_fraction(average: float, cpu_s: float, elapsed_s: float) -> float:
-    return average + (cpu_s - average * elapsed_s) / max(elapsed_s, CPU_AVERAGING_S)

@@ -3,6 +3,7 @@
 Invariant: both ends see the same responses in the same order, so their caches have the same tags.
 """
 
+from fedbandit.protocol.view import PatchPart, Section
 from fedbandit.server.http import Response, SharedRange
 
 MAX_CACHE_BYTES = 32 * 1024 * 1024
@@ -18,6 +19,13 @@ def mark_shared_range(response: Response, content: bytes, tag: bytes) -> Respons
         if offset >= 0 and response.body.startswith(content, offset):
             return Response(response.status, response.body, response.headers, SharedRange(offset, len(content), tag))
     return response
+
+
+def mark_larger_section(response: Response, model: Section | None, part: PatchPart | None) -> Response:
+    """`model` and `part` are those in the response's view. Stores that have missed the same change share a part."""
+    if part is not None and (model is None or len(part.data) > len(model.encoded)):
+        return mark_shared_range(response, part.data, b"%s %d %d" % (part.patch_tag, part.offset, len(part.data)))
+    return response if model is None else mark_shared_range(response, model.encoded, model.tag)
 
 
 class SharedRanges:

@@ -33,7 +33,7 @@ from fedbandit.protocol.view import KnownSections, Section, View, ViewVersion
 from fedbandit.server.core_link import LocalCoreLink
 from fedbandit.server.hold_messages import TICKET_STATUS, HoldTicket
 from fedbandit.server.http import CONTINUE_STATUS, Respond, Response
-from fedbandit.server.shared_ranges import mark_shared_range
+from fedbandit.server.shared_ranges import mark_larger_section
 
 _NO_WITNESS = (0, 0, 0, 0)
 
@@ -121,7 +121,7 @@ def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: 
         else:
             acknowledgement = messages.Acknowledgement(sequence, digest, ViewVersion(epoch, position))
             body = encode_message(messages.UploadReply(acknowledgement, view, ledger))
-        yield Response(200, body) if model is None else mark_shared_range(Response(200, body), model.encoded, model.tag)
+        yield mark_larger_section(Response(200, body), model, view.patch_part)
 
 
 def _encode_group(request: StoreRequest, known: KnownSections) -> bytes:

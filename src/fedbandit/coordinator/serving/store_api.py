@@ -34,7 +34,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, compute_profile_tag
 from fedbandit.protocol.view import Checksum, KnownSections, Section, View, Witness, compute_checksum, compute_urls_tag
 from fedbandit.server.http import UNAVAILABLE, RequestParser, Response, encode_refusal
-from fedbandit.server.shared_ranges import mark_shared_range
+from fedbandit.server.shared_ranges import mark_larger_section
 
 UNAVAILABLE_RESPONSE = encode_refusal(UNAVAILABLE)
 
@@ -270,9 +270,10 @@ def answer_request(state: CoordinatorState, request: StoreRequest, witness_key: 
         view = build_view(state, account, request, witness_key)
         reply = messages.ViewReply(view, ledger, request.held_s)
     response = Response(200, encode_message(reply))
-    if view is not None and view.estimates is (model := state.segments[account.segment].estimates).encoded:
-        return mark_shared_range(response, model.encoded, model.tag)
-    return response
+    if view is None:
+        return response
+    model = state.segments[account.segment].estimates
+    return mark_larger_section(response, model if view.estimates is model.encoded else None, view.patch_part)
 
 
 def _is_superseded(result: CheckResult) -> bool:
