@@ -75,3 +75,34 @@ The use of a quota is a secret, like an outcome. No byte and no time that leaves
 | Forfeits | They follow from crashes and restores, which are public in the neighbour relation |
 
 A redemption's effect on the pace is private like any outcome. The limit of shared decisions under a redemption cap uses the view's rate.
+
+## Measurements
+
+On a loaded machine. `python -m benchmarks.caps`, 120,000 stores and 600 offers; docs/caps.md has the case without limits. With
+`--limits 600`: 18 rounds, 3.7 to 4.9 s of planning, 1 ms to apply, and 285 µs a store (477 before it skipped the rounds that omit the store).
+One step took 0.11 s, which was a full garbage collection. Offsets of 24 bits tied, which left a remainder and cost a second round.
+
+A decision and its outcome with 600 capped offers, alternately against none: 44.6, 43.4 and 47.3 µs against 37.1, 37.1 and 37.5.
+
+Fault runs with 8 stores for 90 s had no violation:
+
+| Seed | Options | Faults | Prints | Caps |
+|---|---|---|---|---|
+| 3611 | 3 replicas | 15 | 12,072 | 13,280 |
+| 3612 | 3 replicas; only restores, wipes, clones, crashes, full disks and lost replies | 28 | 12,210 | 23,240 |
+| 3613 | 1 replica, 2 gateways, restores, distributed privacy | 34 | 22,241 | 24,900 |
+
+The first run had one capped offer for all stores. The agent's real clock made its rate 200 times the others', so it took 80% of the cap,
+and hid any excess of theirs. It now has its own offer.
+
+Delivery with real clients in virtual time: 10 stores with log-normal traffic that had never connected, no model, 7 days, three seeds. Four of
+12 offers had a cap at 30% to 90% of their use without caps. Medians and ranges:
+
+| Offers | Print caps | Redemption caps |
+|---|---|---|
+| With an end | 1.00 (0.78-1.00) | 0.84 (0.59-0.97) |
+| Without an end, after 7 days | 0.77 (0.64-0.87) | 0.79 (0.37-0.92) |
+
+Three cells miss 0.95. The causes are not isolated. Stores that learn alone disagree on the best offer, and one that prefers another
+leaves its quota. Without an end, the whole cap is also split evenly before any rate is known, and nothing raises the pace. The next step
+is to hold back most of such a cap until the stores have reported rates.
