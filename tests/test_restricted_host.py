@@ -83,7 +83,7 @@ def test_forced_start_replays_the_log(tmp_path):
 
 
 def test_refused_overload_filter_is_no_error(tmp_path):
-    program = f"import socket, {set_syn_filter.__module__} as m; m.set_syn_filter(socket.socket(), is_dropping=True)"
+    program = f"import socket, {set_syn_filter.__module__} as m; m.set_syn_filter(socket.socket(), 1.0)"
     assert run_restricted(tmp_path, "-c", f"{program}; print('serving')") == "serving\n"
 
 

@@ -15,6 +15,7 @@ from fedbandit.coordinator.serving.store_api import StoreRequest
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import PREVIOUS_PATH_PREFIX, RESERVE_PATH, UPLOAD_PATH, UploadReply, ViewReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
+from fedbandit.server.core_link import MAX_FORWARDED_HOLD_COUNT
 from fedbandit.server.gateway.messages import LINK_FORMAT, MAX_FRAME_BYTES, Grant, Hello, RelayedRequest
 from fedbandit.server.hold_messages import HoldQuery, HoldReport, Renewal, Revision
 from fedbandit.server.http import HttpRequest, Response, generate_token, hash_token
@@ -174,8 +175,8 @@ def test_mutated_frames_get_a_response_or_a_refusal(system):
 
 
 def test_core_divides_the_holds_between_all_links_and_its_queue_only_between_busy_ones(system):
-    with open_link(system) as link, open_link(system), open_link(system):
-        grant = link.read_until(lambda grant: grant.window.hold_count == 125)  # With the real gateway's link.
+    with open_link(system) as link, open_link(system), open_link(system):  # And the real gateway's link.
+        grant = link.read_until(lambda grant: grant.window.hold_count == MAX_FORWARDED_HOLD_COUNT // 4)
     assert grant.window.request_count == MAX_CORE_QUEUE_LENGTH
 
 
@@ -183,9 +184,9 @@ def test_core_forgets_a_link_as_soon_as_it_closes(system):
     """Otherwise `status --wait` would take a gateway that has just been restarted for connected."""
     with open_link(system) as link:
         with open_link(system) as other:
-            link.read_until(lambda grant: grant.window.hold_count == 167)
+            link.read_until(lambda grant: grant.window.hold_count == -(-MAX_FORWARDED_HOLD_COUNT // 3))
             other.connection.shutdown(socket.SHUT_RDWR)
         link.send_messages(RelayedRequest(RESERVE_PATH, bytes(32), b""))
         link.read_response()
         counts = [link.read_until(lambda _: True).window.hold_count for _ in range(4)]
-    assert counts[-1] >= 250
+    assert counts[-1] >= MAX_FORWARDED_HOLD_COUNT // 2
