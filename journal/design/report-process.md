@@ -44,8 +44,7 @@ apply of the log. Its effect on a storm's goodput was not measured.
 
 ## Next
 
-1. Stream bodies in bounded parts, or pass a descriptor to the worker. A client without gzip still causes about 1 s.
-2. Move the backup and the log's snapshots (0.2 to 0.4 s with 2,000 offers and a year of results), the copy of the
-   settings and the estimator's input to this process. It already has everything that they read.
-3. Keep the counts of `status` up to date incrementally. It takes 0.7 to 1.3 s at 120,000 stores, and commands read it.
-4. Cache sums of final days. A year of 256 segments takes 17 s for all of them, 3 s for one, and 0.7 s chain-wide.
+[columnar-core.md](columnar-core.md) has since removed the stalls of large bodies, backups and snapshots.
+
+1. Keep the counts of `status` up to date incrementally. It takes 0.7 to 1.3 s at 120,000 stores, and commands read it.
+2. Cache sums of final days. A year of 256 segments takes 17 s for all of them, 3 s for one, and 0.7 s chain-wide.
