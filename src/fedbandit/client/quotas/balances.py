@@ -32,6 +32,8 @@ MIN_LEASE_COUNT = 8
 """A lease covers the checkouts of that duration, and at least so many. It is renewed after half of them."""
 MAX_LEASE_SHARE, MAX_SMALL_LEASE_COUNT = 1 / 8, 32
 """The larger of the two bounds the part of a quota that a crash wastes."""
+IDLE_DURATION_REAL_S = 300.0
+"""A lease that is not due by then shrinks to one print, because many stores switch their machines off at night."""
 BURST_LEASE_COUNT = 8
 """A burst is enough checkouts between two renewals to use up so many leases."""
 RETENTION_S = 30 * DAY_S
@@ -80,6 +82,7 @@ class QuotaBalances:
         """The rows of the record that awaits its commit."""
         self._has_changes, self._is_closed = record is not None, False
         self._renewal_s, self._renewal_checkout_count, self._due_checkout_count = -math.inf, checkout_count, math.inf
+        self._idle_s = math.inf
         if record is not None and not is_original:
             self.forfeit_quotas()
 
@@ -151,6 +154,8 @@ class QuotaBalances:
         """`grant` must answer a request with the present `holder_id` and `cursor`."""
         if grant is None and catalogue is self._view_catalogue:
             return
+        # Retention starts when an offer leaves the catalogue, however long ago that last changed.
+        self._rows["listed_s"][[offer_id in self.capped_offers for offer_id in self._offer_ids]] = campaign_s
         self._view_catalogue = catalogue
         offers = {offer.number: offer for offer in catalogue.offers if offer.has_cap}
         if offers and self._new_holder_id is None:
@@ -192,12 +197,12 @@ class QuotaBalances:
         self.holder_id, self._new_holder_id, self.cursor = None, secrets.token_bytes(HOLDER_ID_BYTES), QuotaCursor()
         self.shared_limits = dict.fromkeys(self.shared_limits, 0)
 
-    def is_renewal_due(self, checkout_count: int, *, is_closing: bool = False) -> bool:
+    def is_renewal_due(self, checkout_count: int, real_s: float, *, is_closing: bool = False) -> bool:
         """A record whose commit has failed is repeated unchanged, because it names the same marker."""
         if is_closing and len(self._rows) and not self._is_closed:
             return True
-        is_half_used = checkout_count >= self._due_checkout_count and bool(self.capped_offers)
-        return self._has_changes or (is_half_used and self._pending is None)
+        is_due = checkout_count >= self._due_checkout_count or real_s >= self._idle_s
+        return self._has_changes or (is_due and bool(self.capped_offers) and self._pending is None)
 
     def prepare_leases(
         self, unsaved: Records, checkout_count: int, real_s: float, campaign_s: float, *, is_closing: bool
@@ -207,7 +212,8 @@ class QuotaBalances:
         rate = (checkout_count - self._renewal_checkout_count) / max(real_s - self._renewal_s, 1.0)
         rows, (private_counts, shared_counts) = self._rows, self._count_use()
         max_sizes = np.maximum((MAX_LEASE_SHARE * rows["prints"]).astype(np.int64), MAX_SMALL_LEASE_COUNT)
-        size = max(MIN_LEASE_COUNT, round(rate * LEASE_DURATION_REAL_S))
+        is_idle = real_s >= self._idle_s and checkout_count < self._due_checkout_count
+        size = 1 if is_idle else max(MIN_LEASE_COUNT, round(rate * LEASE_DURATION_REAL_S))
         sizes = np.minimum(max_sizes, size) * (not is_closing)
         reserves = (pacing.compute_shared_share(rows["start_s"], rows["end_s"], campaign_s) * rows["prints"]).astype(
             int
@@ -224,8 +230,10 @@ class QuotaBalances:
             Section.QUOTAS, _Record(self._new_holder_id, self.cursor, self._offer_ids, pending.tobytes())
         )
         self._renewal_s, self._renewal_checkout_count = real_s, checkout_count
-        self._min_lease_size = int(sizes.min(initial=size))
-        self._due_checkout_count = checkout_count + self._min_lease_size // 2 if len(rows) else math.inf
+        min_size = int(sizes.min(initial=size))
+        self._min_lease_size = max(min_size, MIN_LEASE_COUNT)
+        self._due_checkout_count = checkout_count + max(1, min_size // 2) if len(rows) else math.inf
+        self._idle_s = real_s + IDLE_DURATION_REAL_S if len(rows) and not is_idle else math.inf
         self._has_changes, self._is_closed = False, is_closing
 
     def activate_leases(self, checkout_count: int) -> bool:

@@ -102,15 +102,15 @@ class StoreQuotas:
             self._is_learner_outdated = True
             self._update_limits()
 
-    @property
-    def is_renewal_due(self) -> bool:
-        return self._balances.is_renewal_due(self._traffic.checkout_count, is_closing=self.is_closing)
+    def is_renewal_due(self, now_s: float) -> bool:
+        """`now_s` is the elapsed time of the step. A reading of the clock would include the time spent on outcomes."""
+        real_s = self._timeline.clock.to_real_s(now_s)
+        return self._balances.is_renewal_due(self._traffic.checkout_count, real_s, is_closing=self.is_closing)
 
-    def prepare_leases(self, unsaved: Records) -> None:
+    def prepare_leases(self, unsaved: Records, now_s: float) -> None:
         """The caller must commit `unsaved` durably and with a new marker."""
         with self._lock:
-            timeline = self._timeline
-            times_s = timeline.clock.to_real_s(timeline.get_elapsed_s()), timeline.get_campaign_s()
+            times_s = self._timeline.clock.to_real_s(now_s), now_s + self._timeline.campaign_offset_s
             self._balances.prepare_leases(unsaved, self._traffic.checkout_count, *times_s, is_closing=self.is_closing)
 
     def activate_leases(self) -> bool:
