@@ -209,6 +209,7 @@ def test_restore_grants_only_the_rest_and_only_after_a_majority_has_reported_and
         check_new_change(chain.state, resumption)
     chain.apply(ReportSettings("replica-2", 3, copy))
     check_new_change(chain.state, resumption)
+    chain.download_quota("a")
     chain.advance_time(4 * DAY_S)
     assert chain.download_quota("a", cursor=QuotaCursor(1, 1)) == (0, 0)
     chain.apply_change(changes.ResumeGrants(1))

@@ -15,6 +15,7 @@ from pathlib import Path
 from fedbandit.admin.log_replay import replay_log
 from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.coordinator.admin.backup_file import decode_backup
+from fedbandit.coordinator.caps.transitions import record_merged_copy
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.restoration import RestoreReport, RestoreSources, restore_state
 from fedbandit.coordinator.restore.settings import Settings
@@ -152,7 +153,8 @@ def _start_epoch(
     )
     token_hash = None if options.admin_token is None else hash_token(options.admin_token)
     report = restore_state(state, sources, time.time(), token_hash)
-    state.quotas.restorer_names = () if own_copy is None else (config.name,)
+    if own_copy is not None:
+        record_merged_copy(state, config.name, own_copy)
     initialize_data_directory(config.replication, encode_state(state), epoch=state.version.epoch, force=True)
     try:
         if not is_copy_unread:  # Otherwise the running replica reports it once it is readable.

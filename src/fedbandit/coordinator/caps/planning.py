@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedbandit.coordinator.caps.records import (
+    BATCH_FACTOR,
     SETTLED_FLAG,
     TRANCHE_ROW,
     WEIGHTS,
@@ -34,10 +35,10 @@ from fedbandit.learning.arrays import BoolArray
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 
-MAX_SILENCE_MS = round(2 * DAY_S * 1000)
-"""A store without a contact for longer gets no quota. Neither does one that could have claimed for so long."""
-BATCH_FACTOR = 1.5
-"""A round includes the tranches that are due at this multiple of their progress, because it wakes every store."""
+MAX_SILENCE_MS = round(3 * DAY_S * 1000)
+"""A store gets no quota if it is silent for so much longer than the median, or could have claimed for so long."""
+MAX_CLOSURE_MS = round(14 * DAY_S * 1000)
+"""A store whose last contact precedes the chain's by more does not count for that median."""
 MAX_CLASSES_ABOVE_MEDIAN = 10
 """A store's weight is at most 32 times the median, whatever rate it reports."""
 MAX_ROUND_MASK_BYTES = 500_000
@@ -51,6 +52,7 @@ class _DueTranche(NamedTuple):
     counts: tuple[int, int]
     is_final: bool
     """Whether half of the offer's life has passed. The stores that have never claimed then lose their part."""
+    is_served_by_holdout: bool
 
 
 def plan_grants(state: CoordinatorState) -> Iterator[GrantRound | ReclaimQuotas | None]:
@@ -91,24 +93,39 @@ def _list_tranches(state: CoordinatorState, time_factor: float) -> list[_DueTran
         connected_share=min(1.0, np.count_nonzero(reports) / store_count),
         settled_share=np.count_nonzero(reports & SETTLED_FLAG) / store_count,
     )
-    capped = replace(catalogue, offers=tuple(offer for offer in catalogue.offers if offer.has_cap))
-    for offer in capped.limit_to_campaign().offers:
-        if offer.is_paused or (offer.end_s or math.inf) <= now_s:
+    fixed_ids, claiming_s = set(state.holdout_offer_ids), now_s - state.quotas.first_claim_ms / 1000
+    offers = tuple(offer for offer in catalogue.offers if offer.has_cap or offer.offer_id in fixed_ids)
+    offers = replace(catalogue, offers=offers).limit_to_campaign().offers
+    fixed_end_s = _find_fixed_end_s([offer for offer in offers if offer.offer_id in fixed_ids], now_s)
+    for offer in offers:
+        if not offer.has_cap or offer.is_paused or (offer.end_s or math.inf) <= now_s:
             continue
         start_s, end_s = catalogue.get_cap_period(offer)
         if offer.start_s - now_s > schedule.LEAD_TIME_S * time_factor:
             continue
         grant = state.offer_grants.get(offer.offer_id, OfferGrant(first_ms=state.time_ms))
         start_s = max(start_s, grant.first_ms / 1000)
-        life_s = schedule.UNDATED_LIFE_S if end_s == math.inf else end_s - start_s
-        progress = (now_s - start_s) / life_s if life_s > 0 else 1.0
-        percent = compute_percent(progress * time_factor, has_end=end_s != math.inf)
+        has_end = start_s < end_s < math.inf  # A campaign that does not limit its offers can have ended.
+        life_s = end_s - start_s if has_end else schedule.UNDATED_LIFE_S
+        progress = (now_s - start_s) / life_s
+        percent = compute_percent(progress * time_factor, has_end=has_end)
         print_count, redemption_count = (
             max(0, -(-cap * percent // 100) - count) for cap, count in zip(get_caps(offer), grant[:2], strict=True)
         )
-        is_final = progress * time_factor >= schedule.STAGE_PROGRESS[-1]
-        tranches.append(_DueTranche(offer, percent, (print_count, redemption_count), is_final))
+        claiming_progress = claiming_s / min(life_s, schedule.UNDATED_LIFE_S)  # After a restore, stores claim again.
+        is_final = min(progress, claiming_progress) * time_factor >= schedule.STAGE_PROGRESS[-1]
+        is_served_by_holdout = offer.offer_id in fixed_ids or (offer.end_s or math.inf) > fixed_end_s
+        tranches.append(_DueTranche(offer, percent, (print_count, redemption_count), is_final, is_served_by_holdout))
     return tranches
+
+
+def _find_fixed_end_s(fixed_offers: list[Offer], now_s: float) -> float:
+    """Return the time until which every holdout store is sure to serve only `fixed_offers`."""
+    end_s = now_s
+    for offer in sorted(fixed_offers, key=lambda offer: offer.start_s):
+        if offer.is_active(end_s) and not (offer.segments or offer.has_store_limit):
+            end_s = offer.end_s or math.inf
+    return end_s
 
 
 class _StoreTable:
@@ -118,6 +135,7 @@ class _StoreTable:
         self._accounts = state.accounts.settings.copy()
         self._reports = state.quotas.list_reports(len(self._accounts))
         self._is_reachable = np.zeros(len(self._accounts), bool)
+        self._is_holdout = self._is_reachable.copy()
         self._indexes: dict[str, int] = {}
         self._indexes_by_segment: defaultdict[str, list[int]] = defaultdict(list)
         self._indexes_by_tag: defaultdict[str, list[int]] = defaultdict(list)
@@ -125,19 +143,26 @@ class _StoreTable:
 
     def read_accounts(self, state: CoordinatorState) -> Iterator[None]:
         excludes_holdout, reports = uses_existing_system(state.holdout_design), self._reports.tolist()
+        contacts_ms = np.full(len(reports), -np.inf)
         for index, account in enumerate(self._accounts):
             if index % STORES_PER_STEP == 0:
                 yield None
             if account.token_hash is None or (account.is_holdout and excludes_holdout):
                 continue
-            store_id, last_ms = account.store_id, max(account.enrolment_ms, state.quotas.first_claim_ms)
             if reports[index]:
-                last_ms = state.time_ms if (contact := state.contacts.get(store_id)) is None else contact.time_ms
-            self._is_reachable[index] = state.time_ms - last_ms <= MAX_SILENCE_MS
-            self._indexes[store_id] = index
+                contact = state.contacts.get(account.store_id)
+                contacts_ms[index] = state.time_ms if contact is None else contact.time_ms
+            elif state.time_ms - max(account.enrolment_ms, state.quotas.first_claim_ms) <= MAX_SILENCE_MS:
+                self._is_reachable[index] = True
+            if account.is_holdout:
+                self._is_holdout[index] = True
+            self._indexes[account.store_id] = index
             self._indexes_by_segment[account.segment].append(index)
             for tag in account.profile.tags if account.profile else ():
                 self._indexes_by_tag[tag].append(index)
+        # Silence is relative, or the first store to open after a holiday would get the whole tranche.
+        if len(recent_ms := np.sort(contacts_ms[contacts_ms > contacts_ms.max() - MAX_CLOSURE_MS])):
+            self._is_reachable |= contacts_ms >= recent_ms[len(recent_ms) // 2] - MAX_SILENCE_MS
 
     def includes_unclaimed(self, is_selected: BoolArray) -> bool:
         return not self._reports[is_selected].all()
@@ -145,6 +170,8 @@ class _StoreTable:
     def select_stores(self, tranche: _DueTranche) -> BoolArray:
         offer = tranche.offer
         is_selected = self._is_reachable & (self._reports > 0) if tranche.is_final else self._is_reachable.copy()
+        if not tranche.is_served_by_holdout:
+            is_selected &= ~self._is_holdout
         if offer.segments:
             is_selected &= np.logical_or.reduce([self._get_mask(name, is_tag=False) for name in offer.segments])
         if offer.has_store_limit:

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.learning.quotas import LEAD_TIME_S
 from fedbandit.protocol.quotas import HOLDER_ID_BYTES, MAX_RATE_CLASS, QuotaCursor, QuotaHolder
 
 TRANCHE_ROW = np.dtype(
@@ -30,6 +31,9 @@ TRANCHE_ROW = np.dtype(
 WEIGHTS = np.array([0.0, *(2.0 ** (n // 2) * (1.0, 1.4142135623730951)[n % 2] for n in range(MAX_RATE_CLASS))])
 """By rate class. They are exact, so every replica computes the same quotas."""
 SETTLED_FLAG = 0x80
+BATCH_FACTOR = 1.5
+"""A round includes the tranches that are due at this multiple of their progress, because it wakes every store."""
+MAX_LEAD_TIME_S = BATCH_FACTOR * LEAD_TIME_S
 
 GrantStatus = Literal["active", "suspended", "forfeited"]
 """A restore suspends grants. `forfeited` is active, after the operator has written off what the restore lost."""
@@ -87,8 +91,8 @@ class QuotaState(msgspec.Struct):
     """The rounds that stores may receive."""
     earlier_round_counts: dict[int, int] = {}
     """By earlier epoch, the rounds that the offers' grants include."""
-    restorer_names: tuple[str, ...] = ()
-    """The replica whose copy of the settings the epoch's genesis includes, if any. The others report theirs."""
+    copy_names: tuple[str, ...] = ()
+    """The replicas whose copies of the settings, from the last epoch that could grant, the offers' grants include."""
     seen_round_counts: dict[int, int] = {}
     """By earlier epoch, the most that a store has received."""
 

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.caps.records import (
+    MAX_LEAD_TIME_S,
     ClaimQuotas,
     GrantRound,
     OfferGrant,
@@ -15,10 +16,12 @@ from fedbandit.coordinator.caps.records import (
     encode_report,
     unpack_mask,
 )
+from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.uploads import UNAUTHENTICATED, authenticate_store
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.quotas import HOLDER_ID_BYTES
 from fedbandit.protocol.refusals import Refusal
@@ -26,6 +29,7 @@ from fedbandit.protocol.refusals import Refusal
 MAX_RETAINED_ROUND_COUNT = 256
 MAX_RETAINED_BYTES = 32 * 1024 * 1024
 """Beyond either, the oldest rounds are dropped. A store that has not received them loses their quotas."""
+_CAP_NAMES = ("print_cap", "redemption_cap")
 
 
 def check_claim(state: CoordinatorState, claim: ClaimQuotas) -> Account | Refusal | None:
@@ -69,6 +73,20 @@ def list_round_counts(state: CoordinatorState) -> dict[int, int]:
     return quotas.earlier_round_counts | ({state.version.epoch: quotas.round_count} if quotas.round_count else {})
 
 
+def list_copy_names(state: CoordinatorState) -> tuple[str, ...] | None:
+    """Return `Settings.grant_copy_names`. A lost round proves that the merged copies were old."""
+    if not is_granting_suspended(state):
+        return None
+    return () if state.quotas.has_lost_rounds else state.quotas.copy_names
+
+
+def record_merged_copy(state: CoordinatorState, replica_name: str, settings: Settings) -> None:
+    """A replica that has lost its copy writes a new one, which proves nothing about the earlier grants."""
+    names = settings.grant_copy_names
+    if (names is None or replica_name in names) and replica_name not in state.quotas.copy_names:
+        state.quotas.copy_names += (replica_name,)
+
+
 def suspend_grants(state: CoordinatorState) -> None:
     """Call it before the epoch changes. The lost history can have other rounds and other holders."""
     state.quotas, state.grant_status = QuotaState(earlier_round_counts=list_round_counts(state)), "suspended"
@@ -103,13 +121,33 @@ def check_lowered_caps(state: CoordinatorState, offers: Iterable[Offer], listed:
         if (grant := state.offer_grants.get(offer.offer_id)) is None:
             continue
         old_caps = get_caps(listed.get(offer.offer_id, Offer("")))
-        names = ("print_cap", "redemption_cap")
-        for name, cap, old_cap, count in zip(names, get_caps(offer), old_caps, grant[:2], strict=True):
+        for name, cap, old_cap, count in zip(_CAP_NAMES, get_caps(offer), old_caps, grant[:2], strict=True):
             if 0 < cap < count and cap != old_cap:
                 raise InputError(
                     f"offer_id {offer.offer_id!r}: {name} {cap:,} is below the {count:,} that stores have been granted "
                     "under this ID; set at least that, pause the offer, or use a new offer_id"
                 )
+
+
+def check_new_period(state: CoordinatorState, offer: Offer, listed: Offer | None) -> None:
+    """Refuse a later run of an offer for which no quota is left to grant, as in a flyer that repeats an ID."""
+    if (grant := state.offer_grants.get(offer.offer_id)) is None:
+        return
+    now_s, dated = state.time_ms / 1000, state.catalogue.limit_to_time_zones(offer)
+    if listed is None:  # Its earlier dates are unknown, but it started soon after its first tranche.
+        earliest_s = max(grant.first_ms / 1000 + MAX_LEAD_TIME_S, now_s - DAY_S)
+        is_new_period = dated.end_s is not None and dated.start_s > earliest_s
+    else:
+        ends_s = [each for each in (listed.end_s, listed.local_end_s) if each is not None]
+        has_started = state.catalogue.limit_to_time_zones(listed).start_s <= now_s
+        start_s = max(offer.start_s, offer.local_start_s or 0.0)
+        is_new_period = has_started and bool(ends_s) and start_s >= min(ends_s)
+    for name, cap, count in zip(_CAP_NAMES, get_caps(offer), grant[:2], strict=True):
+        if is_new_period and 0 < cap <= count:
+            raise InputError(
+                f"offer_id {offer.offer_id!r}: its {name} of {cap:,} is a total for this ID, and was wholly granted "
+                f"for its earlier dates; use a new offer_id, or add the new budget to {name}"
+            )
 
 
 def get_caps(offer: Offer) -> tuple[int, int]:
@@ -136,6 +174,8 @@ def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
         seen = quotas.seen_round_counts
         if epoch < state.version.epoch:
             quotas.seen_round_counts = {epoch: max(round_count, seen.get(epoch, 0))}
+            if not seen:
+                state.record_settings_change(())  # The store's cursor moves on, so only the copies can show it later.
 
 
 def _apply_round(state: CoordinatorState, new_round: Round) -> None:

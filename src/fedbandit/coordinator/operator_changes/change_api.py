@@ -4,6 +4,7 @@ import itertools
 
 import msgspec
 
+from fedbandit.coordinator.caps.transitions import check_new_period
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
@@ -45,6 +46,7 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
         for offer in change.offers:
             _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
             _check_filter(state, offer, listed.get(offer.offer_id, Offer("")))
+            check_new_period(state, offer, listed.get(offer.offer_id))
         _check_catalogue_size(state, change)
     elif isinstance(change, changes.ResumeGrants) and not change.forfeits_caps:
         _check_surviving_copies(state)
@@ -156,11 +158,11 @@ def _check_surviving_copies(state: CoordinatorState) -> None:
     if state.recovery is None or state.grant_status != "suspended":
         return
     replica_count = max((report.replica_count for report in state.logged_time.reports.values()), default=1)
-    copy_count = len({*state.recovery.report_versions, *state.quotas.restorer_names})
+    copy_count = len(state.quotas.copy_names)
     if 2 * copy_count <= replica_count:
         raise InputError(
-            f"only {copy_count} of {replica_count} replicas have reported a settings.backup from before the restore, "
-            "so grants may be lost; start the others, or add --forfeit"
+            f"only {copy_count} of {replica_count} replicas have reported a settings.backup from before grants "
+            "were suspended, so some may be lost; start the others, or add --forfeit"
         )
 
 

@@ -12,7 +12,13 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.trail import merge_trails
-from fedbandit.coordinator.caps.transitions import list_round_counts, merge_grants, suspend_grants
+from fedbandit.coordinator.caps.transitions import (
+    list_copy_names,
+    list_round_counts,
+    merge_grants,
+    record_merged_copy,
+    suspend_grants,
+)
 from fedbandit.coordinator.operator_changes.change_conflicts import record_stripes
 from fedbandit.coordinator.operator_changes.changes import ChangeSummary
 from fedbandit.coordinator.operator_changes.operator_commands import (
@@ -98,6 +104,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         cluster_version=state.cluster_version,
         offer_grants=state.offer_grants,
         round_counts=list_round_counts(state),
+        grant_copy_names=list_copy_names(state),
     )
 
 
@@ -218,6 +225,7 @@ def apply_settings_report(state: CoordinatorState, command: ReportSettings) -> N
     merge_settings(state, recovery, settings, counts_filled_gap=command.counts_filled_gap, store_ids=store_ids)
     if state.log_format_version >= 5:
         recovery.report_versions[command.replica_name] = settings.version
+        record_merged_copy(state, command.replica_name, settings)
     elif settings.has_all_contacts(command.replica_name):
         _record_reporter(state, recovery, command.replica_name, command.replica_count)
     state.settings_revision += 1

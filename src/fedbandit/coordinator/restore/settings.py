@@ -64,6 +64,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     offer_grants: dict[str, OfferGrant] = {}
     round_counts: dict[int, int] = {}
     """By epoch, the rounds of tranches that `offer_grants` includes."""
+    grant_copy_names: tuple[str, ...] | None = None
+    """While grants are suspended, the replicas for whose earlier copies this one can stand in."""
 
     @property
     def last_change(self) -> ChangePosition:
