@@ -73,7 +73,8 @@ class _UploadFailure:
     """Consecutive failures of the requests about one increment."""
 
     sequence: int
-    start_s: float
+    start_s: float = math.inf
+    """Of the first one that followed a successful download. Earlier ones may be an outage of the link."""
     error: str | None = None
     has_download_succeeded: bool = False
     """Since the last of them."""
@@ -206,8 +207,9 @@ class Synchronizer:
     def _record_upload_failure(self, sealed: SealedIncrement, now_s: float, retry_after_real_s: float) -> None:
         """If only uploads fail, they need a backoff of their own, because each download resets the common one."""
         clock = self._timeline.clock
-        failure = self._upload_failure = self._get_upload_failure() or _UploadFailure(sealed.sequence, now_s)
+        failure = self._upload_failure = self._get_upload_failure() or _UploadFailure(sealed.sequence)
         if failure.has_download_succeeded:
+            failure.start_s = min(failure.start_s, now_s)
             delay_real_s = self._failover.get_backoff_limit_s(clock.to_real_s(now_s - failure.start_s))
             self._next_upload_s = now_s + max(delay_real_s, retry_after_real_s) * clock.scale
         failure.error, failure.has_download_succeeded = self.last_error, False
