@@ -120,7 +120,7 @@ Wrong guess: that the stolen time came from the first touch of the virtual machi
 
 ## What stands in the way
 
-- **The first 30 s hold half of the regret, and all of the excess over today's `centralized`.** At ε = 1, 1,000 increments of 16 decisions are the least that rank 60 offers, and the stores' traffic supplies them
+- **The first 30 s hold half of the regret, and over 90% of the excess over today's `centralized`.** At ε = 1, it takes about 1,000 increments of 16 decisions to rank 60 offers, and the stores' traffic supplies them
   after 6 s. Until then every checkout is a guess, which costs 2 per store.
 - **A view costs a store about 10 ms:** 5.2 for the refresh, 1.3 for the request, 1.2 for the commit, 1.0 to decode and 0.8 to apply it. Steps and checkouts keep 40% of the cores busy,
   so 12,000 views take 5 s, during which uploads nearly stop, and the demo must space downloads by 9.4 s. The refresh is many small NumPy calls on cold caches, and has no hot spot.
