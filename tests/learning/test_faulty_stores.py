@@ -179,22 +179,22 @@ def test_faulty_stores_are_a_minority_at_the_latest_time():
     assert 0 < np.mean(rows.stores[rows.times_s == rows.times_s.max()] < STORE_COUNT // 100) < 0.15
 
 
-@pytest.mark.parametrize(("store_share", "niche_count"), [(0.015, 1), (0.1, 6)])
-def test_similar_stores_test_one_small_niche_and_every_large_one(store_share, niche_count):
+@pytest.mark.parametrize("store_share", [0.015, 0.1])
+def test_similar_stores_test_every_niche_however_small(store_share):
     table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
     is_member = (table["store_index"] + 200 * store_share * table["offer_number"]) % 200 < 200 * store_share
     table["noised_sum"][is_member & (table["offer_number"] < 6)] = 0.25 * RUN_LENGTH
     probability = estimate_models(table, CHAIN, None).fit.structure.outlier_probability
-    assert np.count_nonzero(probability > 0.002) == niche_count
+    assert np.count_nonzero(probability > 0.002) == 6
 
 
-@pytest.mark.parametrize(("member_count", "is_real"), [(3, False), (16, True)])
-def test_only_a_niche_that_is_too_large_to_be_faulty_makes_stores_test_the_other_offers(member_count, is_real):
+@pytest.mark.parametrize("member_count", [3, 16])
+def test_one_niche_does_not_make_stores_test_the_other_offers(member_count):
     table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
     expected = np.median(estimate_models(table, CHAIN, None).models[0].prior.outlier_probability)
     table["noised_sum"][(table["store_index"] % 200 < member_count) & (table["offer_number"] == 0)] = 0.25 * RUN_LENGTH
     probability = estimate_models(table, CHAIN, None).models[0].prior.outlier_probability
-    assert probability[0] > 0.005 and (np.median(probability) > 3 * expected) == is_real
+    assert probability[0] > 0.005 and np.median(probability) < 3 * expected
 
 
 def test_rows_without_a_slot_count_only_before_the_lottery(honest_table):
@@ -272,9 +272,10 @@ def test_faulty_stores_move_an_offer_that_they_pick_only_until_the_first_row_wit
     assert actual.mean_rate == pytest.approx(expected.mean_rate)
 
 
-def test_false_niches_make_stores_test_at_most_one_offer_for_each_step_of_their_spread(honest_table, honest_estimate):
+def test_false_niches_get_no_more_than_the_faulty_share_of_the_rows(honest_table, honest_estimate):
     """A small niche cannot be told from faulty stores. `benchmarks.faulty_stores` measures what its test costs."""
     table = np.concatenate([draw_faulty_evidence(Fault(sums="niche"), STORE_COUNT // 100), honest_table])
     actual, expected = (each.models[0].prior for each in (estimate_models(table, CHAIN, None), honest_estimate))
-    max_count = 1 + np.median(honest_estimate.fit.structure.spread) // constants.SPREAD_PER_NICHE
-    assert np.count_nonzero(actual.outlier_probability > 3 * expected.outlier_probability.max()) <= max_count
+    is_raised = actual.outlier_probability > 3 * expected.outlier_probability.max()
+    assert (np.flatnonzero(is_raised) % 8 == 0).all()
+    assert actual.outlier_probability.sum() < expected.outlier_probability.sum() + constants.FAULTY_ROW_SHARE

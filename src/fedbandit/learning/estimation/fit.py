@@ -360,4 +360,4 @@ def _refit_structure(rows: Rows, weighted: WeightedRows, fit: Fit) -> Structure:
         each[is_used][members] for each in (weighted.dispersion, weighted.trust, best_ratio)
     )
     data = Cells(stores[members], offers[members], observed, expected, noise_variance, dispersion, trust, best_ratio)
-    return fit_structure(fit.structure, data, may_be_faulty=True)
+    return fit_structure(fit.structure, data)

@@ -55,8 +55,6 @@ class Structure:
     niche_uncertainty: FloatArray
     """By offer, the variance of the hypothesis that it is an outlier in more stores than can be faulty."""
     tail_share: float = 0.3 * constants.TAIL_SHARE
-    niche_weight: float = 0.0
-    """From 0 to 1, how far the chain has shown that it has real niches."""
 
     @property
     def spread(self) -> FloatArray:
@@ -77,15 +75,14 @@ def create_structure(offer_count: int) -> Structure:
     )
 
 
-def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Structure:
-    """With `may_be_faulty`, only a few niches are kept that faulty stores could explain."""
+def fit_structure(previous: Structure, cells: Cells) -> Structure:
     offer_count, offers = len(previous.store_variance), cells.offers
     own_variance = previous.spread * (1 + previous.level_variance)
     variance = (cells.dispersion + cells.noise_variance / cells.expected) / cells.expected + own_variance[offers]
     limit = 1.5 * constants.RESIDUAL_LIMIT * np.sqrt(variance + previous.level_variance)
     residual = np.clip(cells.observed / cells.expected - 1, -limit, limit)
     level, level_error = _predict_levels(cells, residual, variance, previous.level_variance)
-    structure, core_probability, outlier_likelihood_ratio = _fit_tails(previous, cells, level, level_error)
+    structure, core_probability = _fit_tails(previous, cells, level, level_error)
 
     # The score of each cell under a model in which only the level couples a store's offers.
     # A cell beyond the limit is left out, because a few clipped ones would decide the variances.
@@ -109,7 +106,7 @@ def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Str
     spread = (own_variance + excess - (level_variance - previous.level_variance)) / (1 + level_variance)
     others = (store_precision[cells.stores] - precision) * previous.spread.mean() / constants.FACTOR_COUNT**1.5
     store_variance, heterogeneity = shrink_variances(spread - (loadings**2).sum(axis=0), information)
-    structure = replace(
+    return replace(
         structure,
         # Rare large effects are hard to count, but they make the offers' variances differ.
         tail_share=constants.TAIL_SHARE * heterogeneity,
@@ -118,7 +115,6 @@ def fit_structure(previous: Structure, cells: Cells, may_be_faulty: bool) -> Str
         store_variance=store_variance,
         information=sum_by_index(offers, precision * others / (1 + others), offer_count),
     )
-    return _limit_niches(structure, previous, cells, outlier_likelihood_ratio) if may_be_faulty else structure
 
 
 def _fit_factors(cells: Cells, precision: FloatArray, columns: FloatArray, information: FloatArray) -> FloatArray:
@@ -154,8 +150,8 @@ def _predict_levels(
 
 def _fit_tails(
     previous: Structure, cells: Cells, level: FloatArray, level_variance: FloatArray
-) -> tuple[Structure, FloatArray, FloatArray]:
-    """Fit zeros and outliers. Also return, by cell, the probability of neither and an outlier's likelihood ratio."""
+) -> tuple[Structure, FloatArray]:
+    """Fit zeros and outliers. Also return, by cell, the probability of neither."""
     offers, expected = cells.offers, cells.expected * level
     # A Poisson count with a background of the noise's variance has the right variance and skew.
     background = cells.noise_variance / cells.dispersion**2 + 1e-3
@@ -199,41 +195,15 @@ def _fit_tails(
     outlier_probability, niche_uncertainty = _fit_tail_probability(cells, likelihood_ratio, len(previous.spread))
     outlier_part = outlier_probability[offers]
     core = core * (1 - zero_part) * (1 - outlier_part)
+    # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
+    faulty_counts = constants.FAULTY_SHARE * sum_by_index(offers, cells.weight, len(previous.spread))
     structure = replace(
         previous,
         zero_probability=zero_probability,
         outlier_probability=outlier_probability,
-        niche_uncertainty=niche_uncertainty,
+        niche_uncertainty=niche_uncertainty * np.exp(-((faulty_counts / 5) ** 2)),
     )
-    return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier), likelihood_ratio
-
-
-def _limit_niches(structure: Structure, previous: Structure, cells: Cells, likelihood_ratio: FloatArray) -> Structure:
-    """Keep the outlier probability of a few offers, and of the others what exceeds the faulty stores' share.
-
-    A small niche looks the same as faulty stores, and every store pays to test it. Stores that differ more explore more
-    anyway, so the same share of their regret pays for more tests. The admitted offers keep their rank.
-    Probes follow the same limit, or faulty stores could start them for every offer. The limit ends as far as one niche
-    is too large to be faulty.
-    """
-    probability = structure.outlier_probability
-    likelihood_ratio = likelihood_ratio / (1 + constants.FAULTY_ROW_SHARE * likelihood_ratio)
-    confirmed, uncertainty = _fit_tail_probability(cells, likelihood_ratio, len(probability))
-    ranks = (-probability - 3 * previous.outlier_probability).argsort().argsort()
-    is_admitted = ranks <= np.median(structure.spread) / constants.SPREAD_PER_NICHE
-    # A missed niche costs several times a needless test, so low odds of a real one are enough.
-    odds = np.max(confirmed / probability, where=probability > constants.FAULTY_ROW_SHARE, initial=0.0)
-    niche_weight = min(float(odds) / constants.TAIL_OFFER_SHARE, 1.0) ** 2
-    # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
-    faulty_counts = constants.FAULTY_SHARE * sum_by_index(cells.offers, cells.weight, len(probability))
-    limited = np.minimum([confirmed, uncertainty], unlimited := [probability, structure.niche_uncertainty])
-    probability, uncertainty = limited + np.maximum(is_admitted, niche_weight) * (unlimited - limited)
-    return replace(
-        structure,
-        outlier_probability=probability,
-        niche_uncertainty=uncertainty * np.exp(-((faulty_counts / 5) ** 2)),
-        niche_weight=niche_weight,
-    )
+    return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier)
 
 
 def _fit_tail_probability(
