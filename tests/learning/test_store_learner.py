@@ -134,6 +134,33 @@ def test_store_leaves_a_leader_whose_rate_falls_to_zero():
     assert store.serve_checkouts(1_000).mean() < 0.3
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_busy_store_leaves_a_leader_that_sells_out_between_two_refreshes_within_minutes(seed):
+    store = LoneStore([0.04, 0.08], seed=seed)
+    store.serve_checkouts(7_200 * 4 + 2_400, interval_s=0.5)
+    store.rates[1] = 0.0
+    assert store.serve_checkouts(4_000, interval_s=0.5).sum() < 600
+
+
+def test_busy_store_keeps_its_leader_if_reports_arrive_every_five_minutes():
+    store, served = LoneStore([0.04, 0.08], outcome_window_s=HOUR_S), []
+    for _ in range(72):
+        store.min_report_s = store.now_s + 300
+        served.append(store.serve_checkouts(599, interval_s=0.5))
+        store.serve_checkouts(1, interval_s=0.51)
+    assert np.mean(served[24:]) > 0.97
+
+
+@pytest.mark.parametrize("median_delay_s", [0.0, 120.0])
+def test_quick_reports_in_a_window_of_days_do_not_inflate_the_first_rates(median_delay_s):
+    ratios = []
+    for seed in range(4):
+        store = LoneStore([0.05, 0.1], median_delay_s, seed, outcome_window_s=7 * DAY_S)
+        store.serve_checkouts(1_500, interval_s=2.0, offers=[0, 1])
+        ratios.append(store.estimated_rates / store.rates)
+    assert np.mean(ratios) == pytest.approx(1, abs=0.25)
+
+
 def test_busy_store_returns_to_its_leader_after_a_stock_out():
     """The leader has 100,000 decisions, so the least share of open reports would stand for many of them."""
     store = LoneStore([0.08, 0.18])
@@ -147,6 +174,7 @@ def test_busy_store_returns_to_its_leader_after_a_stock_out():
 def test_index_rules_out_a_rise_if_the_rate_is_between_the_old_one_and_the_rise():
     index_row = {"successes": 3.0, "trials": 60.0, "rise_odds": 50.0, "rise_rate": 1.0, "rise_log_ratio": np.log(20)}
     others = {"pending_count": 0.0, "horizon": 1e5, "maturity": 1.0, "fall_odds": 0.0, "parameters": parameters.STORE}
+    others |= {"max_fall_deficit": 0.0, "fall_deficit": 0.0}
     assert compute_index(new_count=300.0, new_redeemed=100.0, **index_row, **others) < 0.5
 
 

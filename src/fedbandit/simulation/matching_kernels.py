@@ -97,7 +97,7 @@ def _record_batch(
     if step.is_delayed:
         contexts.redeemed[store, level, column] += redeemed
     else:
-        table[layout.NEW_REDEEMED, store, column] += redeemed
+        store_kernels.add_redemptions(table, store, column, redeemed)
         contexts.cells[match_layout.REDEEMED, store, level, column] += redeemed
 
 

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import index, pacing
 from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.index import compute_index
+from fedbandit.learning.store.index import compute_fall_exponent, compute_index
 from fedbandit.learning.store.matching import ranking
 from fedbandit.learning.store.matching.ranking import compute_batch_exposure
 from fedbandit.learning.store.pacing import PacingParameters, compute_pace, estimate_redemptions
@@ -24,6 +24,7 @@ from fedbandit.simulation.outcomes import draw_redemptions
 PACED_BATCH_SHARE = 0.005
 """Of a quota: the use after which a batch ends, so that the pace follows it."""
 for _callee in (
+    compute_fall_exponent,
     compute_index,
     compute_batch_exposure,
     pacing.clip_negative,
@@ -97,8 +98,21 @@ def compute_column_index(table: Table, store: int, column: int, parameters: Stor
         np.float64(table[8, store, column]),
         np.float64(table[9, store, column]),
         np.float64(table[10, store, column]),
+        np.float64(table[11, store, column]),
+        np.float64(table[12, store, column]),
         parameters,
     )
+
+
+@register_callee
+def add_redemptions(table: Table, store: int, column: int, count: int) -> None:
+    """As `Ranking.add_redemption`, at the end of a batch."""
+    counters = table[:, store, column]
+    counters[layout.NEW_REDEEMED] += count
+    exposure = counters[layout.MATURITY] * counters[layout.NEW_COUNT]
+    rate = counters[layout.SUCCESSES] / counters[layout.TRIALS]
+    deficit = -compute_fall_exponent(counters[layout.NEW_REDEEMED], exposure, rate)
+    counters[layout.FALL_DEFICIT] = max(counters[layout.FALL_DEFICIT], deficit)
 
 
 @register_callee
@@ -201,7 +215,7 @@ def _compile_decisions() -> Callable[
                     step.redeemed[store, column] += redeemed
                     table[layout.NEW_COUNT, store, column] += batch_size
                     if not step.is_delayed:
-                        table[layout.NEW_REDEEMED, store, column] += redeemed
+                        add_redemptions(table, store, column, redeemed)
                     indexes[store, column] = compute_column_index(table, store, column, parameters)
                     paces[column] = compute_column_pace(table, step.quotas, store, column)
 

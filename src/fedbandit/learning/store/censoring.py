@@ -1,7 +1,8 @@
 """How far each cohort counts while some of its redemptions have not been reported: `view.delay`, in a store.
 
-An offer's distribution of delays is the view's, corrected by the reports of its window class and then by its own. A
-bin's probability is its reports over the redemptions that are expected of the decisions old enough to have them.
+An offer's distribution of delays is the view's or a much faster one, corrected by the reports of its window class and
+then by its own. A bin's probability is its reports over the redemptions that are expected of the decisions old enough
+to have them.
 
 Invariant: only reports that arrived after their window can lower the reported share of a closed cohort.
 """
@@ -13,7 +14,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.cohorts import Ages
-from fedbandit.learning.store.likelihood import TINY, clip_values, sum_offers
+from fedbandit.learning.store.likelihood import TINY, clip_values, compute_softmax, sum_offers
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import COHORT_COUNT, DELAY_END_S, Table
 from fedbandit.learning.view import delay
@@ -24,6 +25,9 @@ _BIN_LOG_SD = np.log(2) / delay.BINS_PER_OCTAVE / 8**0.5  # Of a delay and an ag
 _MIN_SHARE = 1e-6
 _NEGLIGIBLE_SHARE = 2e-3  # Of reports that are outstanding. Times a busy cohort, it would be many open decisions.
 _MAX_DECAY = 20.0
+_CUTOFFS_S = np.append(np.inf, 0.25 * 4.0 ** np.arange(10))[:, None]
+_CUTOFF_FACTORS = (1.0 / (1.0 + (_BIN_MIDDLE_S / _CUTOFFS_S) ** 3) + _MIN_SHARE**2).astype(np.float32)
+"""By hypothesis and bin. The first is the view's distribution, and the others cut it off at 0.25 s to 18 hours."""
 
 
 class DelayPrior(NamedTuple):
@@ -45,6 +49,7 @@ class Delays(NamedTuple):
         shares: By cohort, the mean share of the redemptions that has been reported.
         slopes: How much that share grows while the age grows by a factor of e.
         new_share: The same for a new decision.
+        new_mean_s: The mean delay of the reports in `new_share`.
         report_count: The reports on which an offer's own correction rests.
     """
 
@@ -52,6 +57,7 @@ class Delays(NamedTuple):
     slopes: Table
     new_share: Table
     mean_s: Table
+    new_mean_s: Table
     report_count: Table
 
 
@@ -76,10 +82,13 @@ def fit_delays(
     weights = 0.5 * (weights[:, :COHORT_COUNT] + weights[:, COHORT_COUNT:-1])
     at_risk = weights.swapaxes(1, 2) @ expected.swapaxes(0, 1)
 
-    size = (prior.density @ classes) * ((prior.size @ classes) / classes.sum(axis=0) ** 2)[:, None]
+    averages = classes / classes.sum(axis=0)
     counts, predicted = reports @ classes, (at_risk * prior.density) @ classes
+    class_density, class_size = prior.density @ averages, (prior.size @ averages)[:, None]
+    factors = _infer_cutoff(counts, predicted, class_density, class_size)
+    size, predicted = class_density * factors * class_size, predicted * factors
     predicted *= (counts.sum(axis=1, keepdims=True) + 1.0) / (predicted.sum(axis=1, keepdims=True) + 1.0)
-    correction = (counts + size) / (predicted + size)
+    correction = factors * (counts + size) / (predicted + size)
     density = prior.density * (correction @ classes.T)
     total, report_count = density.sum(axis=1), reports.sum(axis=1)
     at_risk *= ((report_count + 1.0) / (np.einsum("sbk,sbk->sk", at_risk, density) + 1.0) * total)[:, None]
@@ -95,7 +104,24 @@ def fit_delays(
     position = clip_values(0.5 - offset_s / (ages.half_span_s[..., None] + delay.MIN_DELAY_S), -0.5, 1.5)
     cohort_shares = clip_values(younger + (older - younger) * position, _MIN_SHARE, 1.0)
     slopes = (older - younger) * (ages.mean_s / (ages.half_span_s + delay.MIN_DELAY_S))[..., None]
-    return Delays(cohort_shares, slopes, shares[-1], (_BIN_MIDDLE_S @ density) * inverse_total, report_count)
+    mean_s = (_BIN_MIDDLE_S @ density) * inverse_total
+    new_mean_s = ((reached[:, -1:] * _BIN_MIDDLE_S) @ density)[:, 0] * inverse_total / (shares[-1] + TINY)
+    return Delays(cohort_shares, slopes, shares[-1], mean_s, new_mean_s, report_count)
+
+
+def _infer_cutoff(counts: Table, predicted: Table, density: Table, size: Table) -> Table:
+    """Return the posterior mean of the factors of `density`. The arrays are by store, bin and class.
+
+    A correction by bin says nothing about delays that no decision is old enough to have. If the window is much longer
+    than the delays, the view expects most redemptions there. The level of the rates has an exponential prior.
+    """
+    totals = _CUTOFF_FACTORS @ density
+    count = counts.sum(axis=1, keepdims=True)
+    scores = np.log(_CUTOFF_FACTORS) @ counts - count * np.log(totals)
+    scores -= (count + 1.0) * np.log1p(_CUTOFF_FACTORS @ predicted / totals)
+    scores[:, :1] += np.log(len(_CUTOFFS_S) * size)
+    factors: Table = _CUTOFF_FACTORS.T @ (compute_softmax(scores.swapaxes(0, 1)).swapaxes(0, 1) / totals)
+    return factors
 
 
 def record_arrivals(schedule: FloatArray, elapsed_s: FloatArray, retention: Table) -> Table:

@@ -11,6 +11,12 @@ _MAX_EXPONENT = 60.0
 _MAX_BODY_ADVANTAGE = 15.0
 
 
+def compute_fall_exponent(new_redeemed: Number, new_exposure: Number, old_rate: Number) -> Number:
+    """Return the log likelihood ratio of a fall at the last refresh."""
+    exponent: Number = new_redeemed * FALL_LOG_RATIO + new_exposure * (1.0 - FALL_RATIO) * old_rate
+    return exponent
+
+
 def compute_index(
     new_count: Number,
     new_redeemed: Number,
@@ -23,6 +29,8 @@ def compute_index(
     rise_rate: Number,
     rise_log_ratio: Number,
     fall_odds: Number,
+    max_fall_deficit: Number,
+    fall_deficit: Number,
     parameters: StoreParameters,
 ) -> Number:
     """Return an approximate Gittins index of a redemption rate. The arguments are the index table's rows.
@@ -43,7 +51,9 @@ def compute_index(
     log_ratio = rise_log_ratio - 32.0 * ((rate / old_rate) ** 0.03125 - 1.0)
     misfit = rise_exponent - (new_redeemed * log_ratio - new_count * (rise_rate - rate) + _MAX_BODY_ADVANTAGE)
     rise_exponent = rise_exponent - 0.5 * (misfit + abs(misfit))
-    fall_exponent = new_redeemed * FALL_LOG_RATIO + new_exposure * (1.0 - FALL_RATIO) * old_rate
+    # A CUSUM statistic (Page, 1954): the redemptions before a fall are no evidence against it.
+    restart = fall_deficit - max_fall_deficit
+    fall_exponent = compute_fall_exponent(new_redeemed, new_exposure, old_rate) + 0.5 * (restart + abs(restart))
     rise = rise_odds * _E ** (rise_exponent / (1.0 + abs(rise_exponent) / _MAX_EXPONENT))
     fall = fall_odds * _E ** (fall_exponent / (1.0 + abs(fall_exponent) / _MAX_EXPONENT))
     excess = rise_rate - body

@@ -27,6 +27,7 @@ _MIN_EXPOSURE_PER_REDEMPTION = 0.1  # A redemption's decision may have been coun
 _MAX_DRIFT_OPEN_SHARE = 0.03
 _PRESENT_LEVEL_EXPONENT = 8
 _OUTLIER_SQUARE = 10.0
+_MAX_PAUSED_COUNT = 60.0  # Keeps odds within the range of 32-bit floats.
 _MIN_DELAY_MEMORY_S = 12 * HOUR_S
 _OPEN_MEAN_DELAY_COUNT = 4.0  # Reports may also arrive after a window that is too short.
 
@@ -194,9 +195,15 @@ class _Refresher:
         table[layout.RISE_ODDS] = rise_odds * parameters.test_scale * horizon * rise_rate
         table[layout.RISE_RATE] = rise_rate * cycle_factor
         table[layout.RISE_LOG_RATIO] = np.log(rise_rate / rate)
-        fall_odds = np.where(is_episode, 0.0, history.episode_odds) + parameters.episode_hazard_per_day * HOUR_S / DAY_S
+        hourly_odds = parameters.episode_hazard_per_day * HOUR_S / DAY_S
+        fall_odds = np.where(is_episode, 0.0, history.episode_odds) + hourly_odds
         checkout_count = to_column(self._schedule[get_cohort_rows(layout.COHORT_CHECKOUT_COUNT)].sum(axis=0))
         zero_odds = point_masses.compute_zero_odds(posterior, self._prior_rate, checkout_count)
+        redemptions_per_s = to_column(self._checkouts_per_s) * rate * cycle_factor * delays.new_share
+        # A fall can begin between any two redemptions.
+        table[layout.MAX_FALL_DEFICIT] = np.log(fall_odds / hourly_odds * (1.0 + redemptions_per_s * HOUR_S))
+        # Reports that arrive in batches pause for twice their mean delay, which is no evidence of a fall.
+        fall_odds *= np.exp(-np.minimum(2.0 * redemptions_per_s * delays.new_mean_s, _MAX_PAUSED_COUNT))
         table[layout.FALL_ODDS] = fall_odds / (1.0 + parameters.test_scale * horizon * rate) + zero_odds
         return table, rate
 

@@ -11,8 +11,8 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.store import parameters
-from fedbandit.learning.store.index import compute_index
-from fedbandit.learning.store.state import NEW_COUNT, NEW_REDEEMED
+from fedbandit.learning.store.index import compute_fall_exponent, compute_index
+from fedbandit.learning.store.state import FALL_DEFICIT, MATURITY, NEW_COUNT, NEW_REDEEMED, SUCCESSES, TRIALS
 
 INACTIVE = -math.inf
 SHORTLIST_LENGTH = 16
@@ -69,7 +69,11 @@ class Ranking:
             self._update_follower(column)
 
     def add_redemption(self, column: int) -> None:
-        self._counters[column][NEW_REDEEMED] += 1.0
+        counters = self._counters[column]
+        counters[NEW_REDEEMED] += 1.0
+        exposure, rate = counters[MATURITY] * counters[NEW_COUNT], counters[SUCCESSES] / (counters[TRIALS] or 1.0)
+        deficit = -compute_fall_exponent(counters[NEW_REDEEMED], exposure, rate)
+        counters[FALL_DEFICIT] = max(counters[FALL_DEFICIT], deficit)
         if column != self._leader:
             self._update_follower(column)
 

@@ -45,7 +45,9 @@ RISE_ODDS = 7  # With RISE_RATE, the hypothesis that the offer has become the st
 RISE_RATE = 8
 RISE_LOG_RATIO = 9
 FALL_ODDS = 10  # The hypothesis that the rate has fallen to about 0, weighted by its cost.
-INDEX_ROW_COUNT = 11
+MAX_FALL_DEFICIT = 11  # How far a fall's log odds can be below FALL_ODDS, because it can begin at any time.
+FALL_DEFICIT = 12  # The most by which the new decisions have lowered them so far.
+INDEX_ROW_COUNT = 13
 
 # Rows of the schedule, whose axes are (row, store). The last five have one row per cohort each.
 NEW_CHECKOUT_COUNT = 0
