@@ -13,6 +13,7 @@ from scipy import stats
 from fedbandit.learning.estimator import summarize_estimate
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from tests.learning.closed_loop import RATES, iterate_estimates
+from tests.learning.samples import START_S
 
 
 class Scenario(NamedTuple):
@@ -21,9 +22,10 @@ class Scenario(NamedTuple):
     duration_s: float
     max_step_s: float
     options: dict = {}  # noqa: RUF012
-    rate_factor: float = 1.0
-    max_width: float = 4.0
-    """Of the last interval: its upper limit over its lower one."""
+    get_rate_factor: object = lambda age_s: 1.0
+    """The true rates over `RATES`."""
+    max_width: float | None = 4.0
+    """Of the last interval: its upper limit over its lower one. With None, the last estimate is not checked."""
 
 
 def delay_by(median_s, sd, offers=None, early_share=0.0, start_s=0.0):
@@ -38,6 +40,17 @@ def delay_by(median_s, sd, offers=None, early_share=0.0, start_s=0.0):
 
 def import_nightly(offers, decision_s, seal_s):
     return seal_s >= decision_s // DAY_S * DAY_S + 16 * HOUR_S
+
+
+def import_weekly(offers, decision_s, seal_s):
+    return seal_s // (7 * DAY_S) > decision_s // (7 * DAY_S)
+
+
+JUMP_S = 14 * DAY_S
+
+
+def scale_after_jump(factor):
+    return lambda age_s: np.where(age_s >= JUMP_S, factor, 1.0)
 
 
 CLOSED_S = (5 * DAY_S, 9 * DAY_S)
@@ -66,7 +79,7 @@ SCENARIOS = {
         delay_by(DAY_S, 1.0), 7 * DAY_S, 21 * DAY_S, 6 * HOUR_S, {"lifetime_s": 7 * DAY_S, "open_s": 12 * HOUR_S}
     ),
     "almost-no-redemptions": Scenario(
-        lambda _, decision_s, __: 0.003 + 0 * decision_s, 30.0, 6 * DAY_S, 6 * HOUR_S, {}, 0.003
+        lambda _, decision_s, __: 1 + 0 * decision_s, 30.0, 6 * DAY_S, 6 * HOUR_S, {}, lambda age_s: 0.003
     ),
     "one-slow-offer": Scenario(delay_by(4 * HOUR_S, 0.4, [0]), DAY_S / 2, 2 * DAY_S, HOUR_S),
     "three-slow-offers": Scenario(delay_by(4 * HOUR_S, 0.4, [0, 1, 2]), DAY_S / 2, 2 * DAY_S, HOUR_S),
@@ -76,21 +89,38 @@ SCENARIOS = {
     "window-of-the-median-delay": Scenario(delay_by(2 * DAY_S, 1.0), 2 * DAY_S, 21 * DAY_S, 12 * HOUR_S),
     "weekly-visits": Scenario(redeem_on_a_weekly_visit, 21 * DAY_S, 35 * DAY_S, DAY_S, max_width=8.0),
     "nightly-imports": Scenario(import_nightly, 2 * DAY_S, 5 * DAY_S, 2 * HOUR_S, {"open_s": 12 * HOUR_S}),
+    "weekly-imports": Scenario(import_weekly, 8 * DAY_S, 36 * DAY_S, 12 * HOUR_S, max_width=8.0),
+    **{  # Only the ladder's few rows show these rates, so only the intervals are checked.
+        name: Scenario(get_share, 30.0, *times_s, {"open_s": 12 * HOUR_S}, max_width=None)
+        for name, get_share, *times_s in (
+            ("no-window-nightly-imports", import_nightly, 10 * DAY_S, 4 * HOUR_S),
+            ("no-window-weekly-imports", import_weekly, 24 * DAY_S, 12 * HOUR_S),
+        )
+    },
+    **{  # Until closed rows show it, a jump could also be a change of the delays.
+        name: Scenario(delay_by(DAY_S, 1.0), 7 * DAY_S, 26 * DAY_S, 12 * HOUR_S, {}, scale_after_jump(factor), 10.0)
+        for name, factor in (("all-rates-fall", 0.4), ("all-rates-rise", 2.0))
+    },
 }
 
 
 def record_ratios(name, seed):
     """Return the ages, and by age and offer the lower limit, the rate and the upper limit over the true rate.
 
-    An offer without evidence has NaN, because the reports show no rate for it.
+    An offer without evidence has NaN, because the reports show no rate for it. The true rate is that at the time of
+    the newest evidence, which the reports show too.
     """
-    *arguments, options, rate_factor, _ = SCENARIOS[name]
+    get_share, *arguments, options, get_rate_factor, _ = SCENARIOS[name]
+
+    def get_factor(offers, decision_s, seal_s):
+        return get_share(offers, decision_s, seal_s) * get_rate_factor(decision_s)
+
     ages_s, ratios = [], []
-    for age_s, estimate, chain in iterate_estimates(*arguments, np.random.default_rng(seed), **options):
+    for age_s, estimate, chain in iterate_estimates(get_factor, *arguments, np.random.default_rng(seed), **options):
         summary = summarize_estimate(estimate, chain)
         columns = np.where(summary.has_evidence, [summary.lower, summary.rate, summary.upper], np.nan)
         ages_s.append(age_s)
-        ratios.append(columns[:, 0, : len(RATES)] / (rate_factor * RATES))
+        ratios.append(columns[:, 0, : len(RATES)] / (get_rate_factor(summary.evidence_time_s.max() - START_S) * RATES))
     return np.array(ages_s), *np.array(ratios).transpose(1, 0, 2)
 
 

@@ -48,6 +48,16 @@ def test_lower_limit_assumes_no_redemptions_beyond_those_of_the_longest_waits():
 
 
 @pytest.mark.slow
+def test_first_rows_after_an_import_are_not_extrapolated_to_an_impossible_rate():
+    """The walks reach a rate of 1 in about one launch of twenty."""
+    for rng in map(np.random.default_rng, range(40)):
+        steps = iterate_estimates(late_scenarios.import_nightly, 2 * DAY_S, 18 * HOUR_S, HOUR_S / 3, rng, 12 * HOUR_S)
+        for summary in (summarize_estimate(*arguments) for age_s, *arguments in steps if age_s > 16 * HOUR_S):
+            if summary.has_evidence[0, 0]:
+                assert summary.lower[0, 0] < RATES[0] and summary.rate[0, 0] < 4 * RATES[0]
+
+
+@pytest.mark.slow
 def test_rows_that_are_sealed_around_a_nightly_import_are_no_jump():
     _, lower, _, upper = run_nightly_imports()
     assert lower.max() < 1.2 and upper.min() > 0.8
@@ -150,9 +160,10 @@ def test_offer_that_had_no_redemptions_for_days_is_measured_again():
 def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
     runs = [late_scenarios.record_ratios(name, seed) for seed in (100, 101)]
     assert np.mean([late_scenarios.compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs]) >= 0.9
-    for _, lower, rates, upper in runs:
+    max_width = late_scenarios.SCENARIOS[name].max_width
+    for _, lower, rates, upper in runs if max_width else ():
         assert rates[-1, 0] == pytest.approx(1, abs=0.35)
-        assert upper[-1, 0] < late_scenarios.SCENARIOS[name].max_width * lower[-1, 0]
+        assert upper[-1, 0] < max_width * lower[-1, 0]
 
 
 @pytest.mark.slow

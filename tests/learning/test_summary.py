@@ -7,8 +7,10 @@ import pytest
 from scipy import stats
 
 from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.learning.view.demand import draw_panel_numbers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.simulation.customers import CustomerPools
 from tests.learning.samples import START_S, describe_chain, draw_evidence, estimate_prior
 
 STORE_COUNT, OFFER_COUNT = 200, 6
@@ -50,8 +52,32 @@ def test_precise_evidence_of_immediate_redemptions_gives_narrow_intervals(mean_r
     table = np.concatenate(
         [draw_evidence(chain, *each, rng, wait_s=waits_s) for each in zip(rates, times_s, strict=True)]
     )
+    table["checkouts_per_day"] = 300_000  # These runs spend few of the customers.
     summary = summarize_estimate(estimate_models(table, chain, None), chain)
     assert (summary.upper < 1.3 * summary.lower).all()
+
+
+def test_intervals_cover_the_rates_after_the_frequent_visitors_are_spent():
+    chain, rng = describe_chain(3000, 2, START_S + 40 * DAY_S), np.random.default_rng(0)
+    pools, tables = CustomerPools(np.array([3000.0]), 0.7), []
+    for day in range(1, 41, 4):
+        rates = np.full((3000, 2), 0.1 * pools.spend_customers(np.array([0]), np.array([800.0]))[0])
+        tables.append(draw_evidence(chain, rates, START_S + day * DAY_S, rng, 400))
+    summary = summarize_estimate(estimate_models(np.concatenate(tables), chain, None), chain)
+    assert (summary.rate < 0.09).all() and (summary.upper > 0.1).all()
+
+
+@pytest.mark.parametrize("factor", [0.4, 2.0])
+def test_intervals_include_a_jump_in_the_newest_rows_before_the_walks_follow_it(factor):
+    chain, rng = describe_chain(STORE_COUNT, 4, START_S + 7 * DAY_S), np.random.default_rng(0)
+    rates = np.full((STORE_COUNT, 4), 0.1)
+    old, new = (draw_evidence(chain, rates, time_s, rng) for time_s in (START_S, chain.now_s))
+    draws = draw_panel_numbers(chain.store_keys[new["store_index"]], new["slot_id"])
+    estimate = estimate_models(np.concatenate([old, new[draws <= np.unique(draws)[5]]]), chain, None)
+    rows = estimate.fit.prepared.rows
+    rows.sums[rows.times_s > START_S + DAY_S] *= factor
+    summary = summarize_estimate(estimate, chain)
+    assert (summary.lower < 0.1 * factor).all() and (summary.upper > 0.1 * factor).all()
 
 
 def test_lower_limit_far_below_the_rate_is_zero():

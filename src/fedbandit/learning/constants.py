@@ -71,7 +71,6 @@ REFIT_INTERVAL_S = 3 * 3600.0  # The same in time.
 # Faulty stores.
 FAULTY_SHARE = 0.01  # The share of stores that may be faulty.
 FAULTY_ROW_SHARE = 0.025  # Their share of the rows, because they can answer every slot in full.
-SPREAD_PER_NICHE = 0.025  # Each such variance between stores admits one more niche that faulty stores could explain.
 PANEL_RANGE_SLACK = 1.5  # How far a store's runs, costs and waits may lie outside its panel's range.
 MISFIT_SLACK = 2.0  # The misfit per row that a store may have, besides one outlier.
 OFFER_DRAW_SLACK = 4.0  # How much more often than the panel's mean a store may measure an offer.
@@ -91,6 +90,7 @@ LARGE_CHAIN_SIZE = 3000.0  # A chain of this many stores takes over half of the 
 # The customers' budget.
 CUSTOMER_DAYS = 5.0  # A store's customers with a key, in days of its checkouts. A customer comes about weekly.
 SPENDABLE_SHARE = 0.6  # Of those customers. The others come too rarely to fill a run.
+SELECTION_POWER = 0.1  # The unspent customers' rate may differ from that of all by their share to this power.
 DEPLETION_PRICE_PER_DAY = 0.025  # What a spent customer costs later runs, over the best revenue, per day that is left.
 
 # Panels and plans.

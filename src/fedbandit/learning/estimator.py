@@ -9,6 +9,7 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.match_levels import plan_level_demands
 from fedbandit.learning.demand.request import Request, plan_request
+from fedbandit.learning.demand.supply import describe_supply
 from fedbandit.learning.demand.value import compute_search_share
 from fedbandit.learning.estimation import match_levels
 from fedbandit.learning.estimation.delays import fit_view_delays
@@ -73,7 +74,8 @@ def summarize_estimate(estimate: Estimate, chain: ChainDescription) -> RateSumma
     assert estimate.fit.prepared is not None
     fit = estimate.fit
     priors = build_priors(fit, np.zeros(len(fit.offers.numbers)), chain.now_s, chain.store_count)
-    summary = summarize_rates(fit, estimate.fit.prepared.rows, priors, chain.store_count, chain.now_s)
+    usable_share = describe_supply(fit, estimate.fit.prepared, chain).usable_share
+    summary = summarize_rates(fit, estimate.fit.prepared.rows, priors, chain.store_count, chain.now_s, usable_share)
     return summary.select_offers(np.isin(summary.numbers, estimate.models[0].offer_numbers))
 
 
@@ -94,11 +96,10 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     unexplained_share = constants.STORE.path_step_share + (1 - constants.STORE.path_step_share) * lag_share
 
     # Stores leave it to a large chain to confirm an offer's outliers. A small one sees too few stores to rule them out.
+    # Faulty stores can imitate a small niche. Its test costs a store less than a missed one, so it is published too.
     size_share = compute_search_share(store_count)
     outliers = structure.outlier_probability
     outliers = outliers**2 / (outliers + constants.FAULTY_SHARE * size_share**2)
-    # Where one offer has a real niche, others are likely to have one that the chain has not found.
-    outliers = np.maximum(outliers, structure.niche_weight * outliers.mean())
     delays = fit_view_delays(fit.delays, fit.offers.window_s)
     has_ended = fit.offers.end_s <= now_s
     level_counts = fit.levels.list_counts(has_ended) if fit.levels else np.zeros((2, MATCH_LEVEL_COUNT, len(outliers)))

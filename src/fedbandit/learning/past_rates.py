@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.demand.supply import describe_supply
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import fit_chain
 from fedbandit.learning.estimation.rows import Rows, prepare_table, select_offers
@@ -19,11 +20,13 @@ def summarize_past_rates(table: EvidenceTable, chain: ChainDescription, spans_s:
     number. The other offers have ended earlier. `chain.now_s` is the present, by which the rows' trust is judged.
     """
     offers, end_s = select_offers(table, chain.catalogue, chain.now_s), float(spans_s.max())
-    rows, is_reported = prepare_table(table, offers, chain, None).rows, np.isinf(offers.end_s)
-    rows, chain = Rows._make(column[rows.times_s <= end_s] for column in rows), replace(chain, now_s=end_s)
+    prepared, is_reported = prepare_table(table, offers, chain, None), np.isinf(offers.end_s)
+    rows = Rows._make(column[prepared.rows.times_s <= end_s] for column in prepared.rows)
+    prepared, chain = prepared._replace(table=table[table["time_s"] <= end_s], rows=rows), replace(chain, now_s=end_s)
     fit = fit_chain(rows, offers, chain, None)
     priors = build_priors(fit, np.zeros(len(is_reported)), end_s, chain.store_count)
-    summary = summarize_rates(fit, rows, priors, chain.store_count, end_s).select_offers(is_reported)
+    usable_share = describe_supply(fit, prepared, chain).usable_share
+    summary = summarize_rates(fit, rows, priors, chain.store_count, end_s, usable_share).select_offers(is_reported)
     edges_s = np.concatenate([[-np.inf], fit.paths.bin_start_s[1:], [np.inf]])
     overlaps_s = np.diff(np.clip(edges_s[:, None], *spans_s.T), axis=0)
     ratios = np.exp(fit.paths.log_rate - fit.paths.log_rate[-1])[..., is_reported]

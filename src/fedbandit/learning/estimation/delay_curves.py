@@ -18,6 +18,7 @@ LOG_AGES = NODE_STEP * np.arange(-40, 35)
 """The nodes at which a curve is tabulated. One of them is the window."""
 WINDOW_NODE = 40
 _LONG_DELAY_S = 14 * DAY_S
+_MAX_IMPORT_INTERVAL_S = 7 * DAY_S
 _MAX_EXCESS_OCTAVES = 15
 """From the default window of 30 s to 11 days."""
 
@@ -26,6 +27,8 @@ class Curves(NamedTuple):
     log_shares: FloatArray
     """By curve and node."""
     prior: FloatArray
+    import_prior: FloatArray
+    """Adds to `prior` if the window is shorter than an interval between imports can be."""
     is_within_window: BoolArray
     limit_weights: FloatArray
     """Scale the probabilities in an interval's limits. Only the ladder can exclude a second wave after the window."""
@@ -39,7 +42,8 @@ class Curves(NamedTuple):
         shares = interpolate_curves(
             self.log_shares, np.arange(len(self.prior)), np.log(_LONG_DELAY_S / window_s)[:, None]
         )
-        prior = self.prior * np.where(self.is_within_window, 1.0, np.exp(2 * shares))
+        prior = self.prior + self.import_prior * (window_s < _MAX_IMPORT_INTERVAL_S)[:, None]
+        prior *= np.where(self.is_within_window, 1.0, np.exp(2 * shares))
         priors = (
             prior,
             prior
@@ -97,14 +101,24 @@ def _create_curves(
         _create_family(np.append(early, late), shapes, [0.0], 0.625 * remainder),
         _create_family(late, [2.5, 10.0], immediate_shares, partial_probability),
     ]
+    late_shares, late_prior = _create_family(excessive, [2.0], [0.0], 0.85 * excess_probability)
     beyond = [
-        _create_family(excessive, [2.0], [0.0], 0.85 * excess_probability),
+        (late_shares, late_prior),
         _create_family(excessive[::2], [2.0], [0.2, 0.5], 0.15 * excess_probability),
     ]
     shares, prior = (np.concatenate(each) for each in zip(*within, *beyond, strict=True))
     is_within_window = shares[:, WINDOW_NODE] == 1
-    limit_weights = np.where(np.arange(len(prior)) < len(prior) - len(beyond[1][1]), 1.0, 0.01)
-    return Curves(np.log(np.maximum(shares, MIN_SHARE)), prior, is_within_window, limit_weights)
+    limit_weights = np.where(np.arange(len(prior)) < len(prior) - len(beyond[-1][1]), 1.0, 0.01)
+    # Imports report nothing at first. Without these curves, only a rate of 0 would explain that.
+    shares = np.vstack([shares, late_shares * _create_family(excessive, [12.0], [0.0], 1.0)[0]])
+    none = np.zeros(len(late_prior))
+    return Curves(
+        log_shares=np.log(np.maximum(shares, MIN_SHARE)),
+        prior=np.append(prior, none),
+        import_prior=np.append(0 * prior, late_prior),
+        is_within_window=np.append(is_within_window, none > 0),
+        limit_weights=np.append(limit_weights, none + 1),
+    )
 
 
 CLASS_CURVES = _create_curves(2, [1.2, 1.8, 3.0, 6.0, 20.0], [0.05, 0.12, 0.25, 0.4, 0.55, 0.75], 0.13, 0.07)

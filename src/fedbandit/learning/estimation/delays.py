@@ -70,7 +70,9 @@ class Delays(NamedTuple):
     def get_due_shares(self, rows: Rows) -> FloatArray:
         """Return the shares that are missing at half of each open row's age. A late batch can hold back as much."""
         shares = self.get_row_shares(rows._replace(ages_s=rows.ages_s / 2))
-        return np.asarray((1 - shares) * (rows.ages_s < self.window_s[rows.offers]))
+        window_s = self.window_s[rows.offers]
+        window_shares = self.get_row_shares(rows._replace(ages_s=window_s))
+        return np.asarray((1 - shares) * np.where(rows.ages_s < window_s, 1.0, 1 - window_shares))
 
     def compute_row_weights(self, rows: Rows, shares: FloatArray) -> FloatArray:
         """The rows of one panel and age have the same error of their share, which bounds their information."""
@@ -133,7 +135,11 @@ def fit_delays(rows: Rows, offers: Offers, eligible_shares: FloatArray, now_s: f
         rows = rows._replace(trust=rows.trust * delays.compute_row_weights(rows, shares))
         delays = _fit_curves(rows, offers, classes, periods)
         shares = np.exp(delays.planning_curves)
-        variance = (1 - np.roll(shares, 2, axis=1)) * (LOG_AGES < 0) / (shares * (sizes[:, None] + 1))
+        variance = (
+            (1 - np.roll(shares, 2, axis=1))
+            * np.where(LOG_AGES < 0, 1.0, 1 - shares[:, WINDOW_NODE, None])
+            / (shares * (sizes[:, None] + 1))
+        )
         planning_curves = delays.planning_curves - np.log1p(constants.CHECK_INFORMATION * variance)
         delays = delays._replace(panel_sizes=sizes, planning_curves=planning_curves)
     return delays._replace(view_sizes=np.minimum(delays.view_sizes, sizes))

@@ -1,8 +1,8 @@
 """The rates that the operator sees, with their 95% intervals.
 
 A store needs only the differences between offers, and overrules a wrong prior with its own outcomes. The operator reads
-the rates themselves. So an interval includes the errors of the common level, the delay and the eligible share, and
-every rate that the offer's own rows allow without the prior.
+the rates themselves. So an interval includes the errors of the common level, the delay, the eligible share and
+the sample of customers, and every rate that the offer's own rows allow without the prior.
 """
 
 from collections.abc import Sequence
@@ -10,16 +10,24 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE, MIN_SHARE
 from fedbandit.learning.estimation.delay_series import INTERVAL_SD as INTERVAL_SD
+from fedbandit.learning.estimation.delay_series import TAIL_PROBABILITY
 from fedbandit.learning.estimation.fit import Fit, WeightedRows, refit_delays, weigh_rows
 from fedbandit.learning.estimation.rows import Rows
+from fedbandit.learning.view.delay import normalize_log_weights
 from fedbandit.learning.view.prior import Prior
+from fedbandit.protocol.clock import DAY_S
 
 _UNCERTAIN_ERROR = 0.1
 _MAX_LOWER_ERROR = np.log(1000)
 """A lower limit that is further below the rate is 0."""
+_LOG_JUMPS = 0.05 * np.arange(-60, 61)
+_JUMP_BIN_ENDS = _LOG_JUMPS + 0.025
+_JUMP_PROBABILITIES = normalize_log_weights(-(_LOG_JUMPS**2) / (2 * constants.STORE.jump_variance))
+_MAX_LOG_ODDS = 500.0
 MIN_EVIDENCE_TRUST = 0.5
 """An offer or a segment has evidence once the trust of its rows adds up to this."""
 
@@ -43,7 +51,10 @@ class RateSummary(NamedTuple):
         return RateSummary._make(column[..., mask] for column in self)
 
 
-def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int, now_s: float) -> RateSummary:
+def summarize_rates(
+    fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int, now_s: float, usable_share: float
+) -> RateSummary:
+    """`usable_share` is that of the checkouts whose customers can still take part in a shared decision."""
     rate, variance = np.array([each.mean_rate for each in priors]), np.array([each.mean_variance for each in priors])
     factor = np.exp(INTERVAL_SD * np.sqrt(variance + fit.paths.level_variance))
     cells = rows.segments * rate.shape[1] + rows.offers
@@ -81,7 +92,14 @@ def summarize_rates(fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: 
     sampling_error = np.log(np.maximum(factor, 1 / np.maximum(lower, 1e-9)))
     lower_error = np.sqrt(sampling_error**2 + errors[0] ** 2 + sampling_error * errors[0])
     upper_error = np.hypot(np.log(np.maximum(factor, upper)), errors[1])
-    is_unreported = _find_unreported_offers(rows, weighted, fit)
+    jump_errors = _bound_recent_jumps(rows, weighted, fit)
+    lower_error, upper_error = np.hypot(lower_error, jump_errors[0]), np.hypot(upper_error, jump_errors[1])
+    # No row shows how the spent customers, who are the frequent visitors, differ from the others.
+    selection_error = -constants.SELECTION_POWER * np.log(usable_share)
+    lower_error, upper_error = lower_error + selection_error, upper_error + selection_error
+    is_unreported = _find_unreported_offers(rows, weighted, fit, np.exp(np.minimum(shift, 0.0)))
+    # A rate near 1 that is mostly extrapolated is the left tail of a curve that does not fit.
+    is_unreported |= ((rate > 0.5) & (lower_error > 1)).all(axis=0)
     return summary._replace(
         evidence_time_s=np.where(is_unreported, -np.inf, times_s),
         has_evidence=summary.has_evidence & ~is_unreported,
@@ -97,6 +115,27 @@ def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray
     return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
 
 
+def _bound_recent_jumps(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
+    """Return how far a jump of all rates, which the walks have not followed yet, lowers and raises the log limits.
+
+    The walks are Gaussian, and follow a jump only once it is likelier than not. An interval needs the quantiles of the
+    mixture over the jump's size and time bin. It refers to the time of the newest rows, so later jumps are left out.
+    """
+    time_bins, weight = fit.paths.find_time_bins(rows.times_s), weighted.weight * weighted.level_weight
+    # The walks wait for a quorum of stores. Fewer may widen an interval, within a jump's size.
+    limit = constants.RESIDUAL_LIMIT * np.sqrt(rows.sum_variance + constants.STORE.jump_variance * weighted.expected**2)
+    columns = np.clip(rows.sums, -limit, weighted.expected + limit), weighted.expected, rows.times_s
+    observed, expected, times_s = (np.bincount(time_bins, weight * each) for each in columns)
+    has_rows = (totals := np.bincount(time_bins, weight)) > 0
+    retention = 1 / (1 + constants.CELL_VARIANCE * expected)
+    observed, expected = ((retention * each)[has_rows][:0:-1].cumsum()[::-1, None] for each in (observed, expected))
+    odds = constants.SHOCK_HAZARD_PER_DAY * np.diff(times_s[has_rows] / totals[has_rows]) / DAY_S
+    scores = np.minimum(observed * _LOG_JUMPS - expected * np.expm1(_LOG_JUMPS), _MAX_LOG_ODDS)
+    weights = odds @ np.exp(scores) * _JUMP_PROBABILITIES + (_LOG_JUMPS == 0)
+    limits = np.interp([TAIL_PROBABILITY, 1 - TAIL_PROBABILITY], weights.cumsum() / weights.sum(), _JUMP_BIN_ENDS)
+    return np.asarray(np.maximum([-limits[0], limits[1]] - _JUMP_BIN_ENDS[len(_LOG_JUMPS) // 2], 0.0))
+
+
 def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> tuple[FloatArray, FloatArray]:
     """Return, by offer, the interval of its rows' eligible share over the fitted one. It includes 1."""
     weight = weighted.weight * weighted.expected / (weighted.eligible_shares * rows.decisions)
@@ -109,12 +148,17 @@ def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> 
     return np.clip((counts - error) / expected, MIN_SHARE, 1.0), np.maximum(upper, 1.0)
 
 
-def _find_unreported_offers(rows: Rows, weighted: WeightedRows, fit: Fit) -> BoolArray:
-    """Return a mask of the offers whose rate is the prior's, because their class's rows were sealed too early."""
+def _find_unreported_offers(rows: Rows, weighted: WeightedRows, fit: Fit, rate_ratios: FloatArray) -> BoolArray:
+    """Return a mask of the offers whose class's rows were sealed too early to show a rate.
+
+    The walks take the shares as known, so a first batch of reports can raise them to any rate. The information is
+    therefore that at `rate_ratios` times their rates, which are those of the fit that does not know the shares.
+    """
+    information = weighted.weight * weighted.expected * rate_ratios[rows.offers] ** 2
     classes, weights = fit.offers.window_classes, rows.trust * rows.decisions
     shares = np.where(rows.ages_s < fit.offers.window_s[rows.offers], fit.row_shares, 1.0)
     reported, total, information = (
         sum_by_index(classes[rows.offers], each, classes.max() + 1)[classes]
-        for each in (weights * shares, weights, weighted.weight * weighted.expected)
+        for each in (weights * shares, weights, information)
     )
     return np.asarray((reported < MIN_RESOLVED_SHARE * total) & (information < INTERVAL_SD**2))
