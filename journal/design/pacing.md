@@ -50,6 +50,8 @@ concentrate small caps on fewer stores, as the prototype did, because a middling
 A second margin covers a wrong rate, in proportion to the open share and the posterior's deviation. Without the deviation it cut large caps
 on weekly offers to 0.6. It is not enough for **one-week offers with a four-day delay and about five redemptions a store**, which delivered up to 1.3:
 the reserve allows no run, so the view stays at a fifth to a half of a top offer's rate, and two thirds of the redemptions are open at the end.
+On fresh chains with caps at 0.5% to 5% of the demand, 3 of 12 still exceeded 1.05. A rate margin of 2.5 in place of 1.5 left it at 3 of 12 on three more
+chains, and lowered the median of large caps from 0.99 to 0.96. Next: give a few stores a reserve that is large enough for a run.
 
 ## Comparators
 
