@@ -74,6 +74,11 @@ def to_time_s(*parts):
         ("prior_rate", Styled(0.045, "0%"), "prior_rate", 0.045),
         ("prior_rate", 1e-7, "prior_rate", 1e-7),
         ("outcome_window_s", Styled(7200, "#,##0"), "outcome_window_s", 7200),
+        ("outcome_window_s", Styled(14, '0 "days"'), "outcome_window_s", 14 * 86_400),
+        ("outcome_window_s", Styled(2, r"[Blue]General\ \h;@"), "outcome_window_s", 7200),
+        ("outcome_window_s", Styled(60, '_(* #,##0_);_(* (#,##0);_(* "-"_);_(@_)'), "outcome_window_s", 60),
+        ("prior_rate", Styled(0.5, '0.0"%"'), "prior_rate", 0.005),
+        ("print_cap", Styled(1100 * 1.1, '#,##0 "pcs"'), "print_cap", 1210),
         ("payload", "two  spaces\r\n line", "payload", "two  spaces\n line"),
         ("start", Styled(date(2027, 2, 1), "dd/mm/yy"), "start_s", to_time_s(2027, 2, 1)),
         ("start", "1 Feb 2027", "start_s", to_time_s(2027, 2, 1)),
@@ -103,6 +108,10 @@ def test_cell_is_read_as_its_author_means_it(column, cell, field, expected):
         ("end", 46419, "serial number"),
         ("end", "01/02/2027", "is ambiguous"),
         ("outcome_window_s", 1.234, "is not a duration"),
+        ("outcome_window_s", Styled(14, '0 "Tage"'), "is displayed with the unknown unit 'Tage'"),
+        ("value", Styled(95, "0¢"), "is in a currency's subunit"),
+        ("value", Styled(95, "0[$¢-409]"), "is in a currency's subunit"),
+        ("print_cap", Formula("=250/16", 15.625), "is not a whole number"),
     ],
 )
 def test_cell_with_an_unknown_meaning_is_refused_with_its_row(column, cell, expected):
@@ -154,6 +163,22 @@ def test_merged_cell_applies_to_each_of_its_rows():
             sheet.write_row(index, 0, row)
         sheet.merge_range("D2:D3", "2027-01-31")
     assert [each.end_s for each in read_content(output.getvalue())] == [to_time_s(2027, 2, 1)] * 2 + [None]
+
+
+def test_cell_merged_across_two_known_columns_is_refused():
+    def read_merged(cell_range, text):
+        output = io.BytesIO()
+        with xlsxwriter.Workbook(output, {"in_memory": True}) as workbook:
+            sheet = workbook.add_worksheet()
+            for index, row in enumerate([[*HEADER, "start", "end", "note"], ROW]):
+                sheet.write_row(index, 0, row)
+            sheet.merge_range(cell_range, text)
+        return read_content(output.getvalue())
+
+    with pytest.raises(InputError, match="row 2: end '' is merged with column D"):
+        read_merged("D2:E2", "2027-01-31")
+    assert read_merged("E2:XFD2", "2027-01-31")[0].end_s == to_time_s(2027, 2, 1)
+    assert len(read_merged("A3:E3", "Total")) == 1
 
 
 def test_sheet_is_chosen_only_if_no_other_has_offers(caplog, tmp_path):
@@ -228,6 +253,9 @@ def test_other_workbook_formats_are_named():
         archive.writestr("content.xml", "")
     with pytest.raises(InputError, match=r"an \.ods"):
         read_content(output.getvalue())
+    namespaces = b"schemas.openxmlformats.org/officeDocument/2006", b"purl.oclc.org/ooxml/officeDocument"
+    with pytest.raises(InputError, match='a "Strict Open XML" file'):
+        read_content(edit_part(write_workbook([HEADER, ROW]), "xl/workbook.xml", lambda xml: xml.replace(*namespaces)))
 
 
 @settings(max_examples=30)

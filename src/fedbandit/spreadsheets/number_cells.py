@@ -28,6 +28,9 @@ _UNIT_SECONDS = {
 class NumberText(str):
     """A workbook's numeric cell. Its point is the decimal mark, whatever mark the text cells have."""
 
+    unit = ""
+    """The text that its number format displays beside the number."""
+
 
 class AmountParser:
     """Parses one column. `decimal_mark` is "." or ",", or None to derive it from the column's unambiguous cells."""
@@ -40,11 +43,11 @@ class AmountParser:
         self._proven_marks = {mark for readings in all_readings if len(readings) == 1 for mark in readings}
 
     def parse_amount(self, text: str) -> float:
-        if isinstance(text, NumberText):
-            return float(text)
-        symbol, number_text = _split_currency_symbol(text)
+        symbol, number_text = (text.unit, text) if isinstance(text, NumberText) else _split_currency_symbol(text)
         if symbol in _SUBUNIT_SYMBOLS:
             raise ValueError("is in a currency's subunit; write it in the main unit, like 0.95")
+        if isinstance(text, NumberText):
+            return float(text)
         self._currency_symbol = self._currency_symbol or symbol
         if symbol not in ("", self._currency_symbol):
             raise ValueError(f"is not in {self._currency_symbol} like an earlier row; use one currency")
@@ -67,6 +70,8 @@ class AmountParser:
 
 def parse_rate(text: str) -> float:
     """Parse a fraction or a percentage. Neither has thousands, so either mark is the decimal one."""
+    if isinstance(text, NumberText) and text.unit == "%":
+        text += "%"
     match = re.fullmatch(r"(\d+|\d*[.,]\d+) ?(%?)", text)
     rate = float(match[1].replace(",", ".") + ("e-2" if match[2] else "")) if match else 0.0
     if not 0 < rate < 1:
@@ -82,13 +87,17 @@ def remove_grouping(text: str) -> str:
 
 def parse_count(text: str) -> int:
     """A count has no fraction, so a separator before three digits groups thousands. Spreadsheets append ".00"."""
-    if match := _COUNT_PATTERN.fullmatch(text.translate(_FULL_WIDTH_MARKS)):
+    has_fraction = isinstance(text, NumberText) and "." in text
+    if not has_fraction and (match := _COUNT_PATTERN.fullmatch(text.translate(_FULL_WIDTH_MARKS))):
         return int(match[1].replace(match[2] or ",", ""))
     raise ValueError("is not a whole number; write it like 50000 or 50,000")
 
 
 def parse_duration_s(text: str) -> float:
-    match = _DURATION_PATTERN.fullmatch(remove_grouping(text).casefold())
+    unit = text.unit if isinstance(text, NumberText) else ""
+    if unit.casefold() not in _UNIT_SECONDS:
+        raise ValueError(f"is displayed with the unknown unit {unit!r:.40}; enter it as text, like 15min, 2h or 7d")
+    match = _DURATION_PATTERN.fullmatch((remove_grouping(text) + unit).casefold())
     if not match or match[2] not in _UNIT_SECONDS:
         raise ValueError("is not a duration; write whole seconds (30), or a whole number with a unit (15min, 2h, 7d)")
     return float(int(match[1]) * _UNIT_SECONDS[match[2]])

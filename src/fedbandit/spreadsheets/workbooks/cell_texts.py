@@ -1,7 +1,7 @@
 """Converts a workbook's typed cell to the text that the parsers of CSV cells read.
 
-A numeric column gets the stored number, and a text column the displayed one. A cell whose displayed text is not known
-is refused there.
+A numeric column gets the stored number with its displayed unit, and a text column the displayed number. A cell whose
+displayed text is not known is refused there.
 """
 
 import math
@@ -17,6 +17,10 @@ DIGIT_COUNT = 15
 """The significant digits that spreadsheet programs keep of an entered number."""
 
 _FORMAT_LITERAL = re.compile(r'"[^"]*"|\[[^\]]*\]|[\\_*].')
+_FORMAT_TOKEN = re.compile(
+    r'"([^"]*)"|\\(.)|\[(?:\$([^\]-]*))?[^\]]*\]|[_*].|general|e[+-]|[0#?.,@]|;.*|(.)', re.IGNORECASE
+)
+"""The groups have the text that is displayed beside a positive number."""
 _PADDED_FORMAT = re.compile(r"(0+)(?:\.(0+))?")
 _ESCAPED_CONTROL_CHARACTER = re.compile(r"_x(00[01][0-9A-Fa-f])_")
 _TEXT_ADVICE = "format the column as text and enter it again"
@@ -41,6 +45,11 @@ def format_cell(cell: Cell, column: Column) -> str:
     return _format_number(value, number_format, column)
 
 
+def format_covered_cell(column_name: str) -> str:
+    """Return the text of a cell that a merged range covers, from its first cell in column `column_name`."""
+    return _mark_invalid("", f"is merged with column {column_name}; unmerge the cells, and fill in each")
+
+
 def _format_datetime(value: datetime, number_format: str) -> str:
     """Midnight is a date without a time, unless the cell displays the time. An `end` then includes the whole day."""
     rounded = (min(value, datetime.max - timedelta(seconds=1)) + timedelta(seconds=0.5)).replace(microsecond=0)
@@ -55,7 +64,9 @@ def _format_number(value: float, number_format: str, column: Column) -> str:
     if "%" in _FORMAT_LITERAL.sub("", number_format):
         return f"{number.scaleb(2):f}%"
     if column.is_numeric or column.is_date:
-        return NumberText(f"{number:f}")
+        text = NumberText(f"{number:f}")
+        text.unit = "".join(map("".join, _FORMAT_TOKEN.findall(number_format))).strip()
+        return text
     if number.adjusted() >= DIGIT_COUNT:
         return _mark_invalid(f"{number:E}", f"was rounded by the spreadsheet program; {_TEXT_ADVICE}")
     if number_format.lower() in ("general", "@"):

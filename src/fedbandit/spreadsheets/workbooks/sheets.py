@@ -44,6 +44,8 @@ class Cell(NamedTuple):
     number_format: str = "General"
     is_error: bool = False
     is_uncalculated: bool = False
+    column_count: int = 1
+    """Above 1 if it is merged with the cells to its right."""
 
 
 Rows = dict[int, dict[int, Cell]]
@@ -72,6 +74,8 @@ class Workbook:
             unpacked, self._has_placeholders = _unpack_archive(file)
             self._workbook: Any = openpyxl.load_workbook(unpacked, read_only=True, keep_links=False)
         self.sheet_names: list[str] = [each.title for each in self._workbook.worksheets]
+        if not self.sheet_names:
+            raise InputError(f'{file}: a "Strict Open XML" file, or one without a worksheet; {_SAVE_ADVICE}')
         self.visible_names = [each.title for each in self._workbook.worksheets if each.sheet_state == "visible"]
 
     def read_rows(self, sheet_name: str, max_row_count: int) -> Rows:
@@ -97,7 +101,8 @@ class Workbook:
             if (cell_count := cell_count + end - start) > MAX_MERGED_CELL_COUNT:
                 raise InputError(f"{self._file}: more than the limit of {MAX_MERGED_CELL_COUNT:,} merged cells")
             if (cell := rows.get(each.min_row, {}).get(each.min_col - 1)) is not None:
-                for row_number in row_numbers[start:end]:
+                cell = cell._replace(column_count=each.max_col - each.min_col + 1)
+                for row_number in [each.min_row, *row_numbers[start:end]]:
                     rows[row_number][each.min_col - 1] = cell
 
     @contextlib.contextmanager

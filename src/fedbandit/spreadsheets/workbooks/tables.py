@@ -17,7 +17,7 @@ from fedbandit.spreadsheets.table import (
     locate_row,
     map_columns,
 )
-from fedbandit.spreadsheets.workbooks.cell_texts import format_cell
+from fedbandit.spreadsheets.workbooks.cell_texts import format_cell, format_covered_cell
 from fedbandit.spreadsheets.workbooks.sheets import Cell, Rows, Workbook
 
 MAX_COLUMN_COUNT = 256
@@ -45,6 +45,8 @@ def read_workbook_table(
     def format_row(row: dict[int, Cell]) -> list[str]:
         cells = [""] * len(header)
         for index, cell in row.items():
+            for covered_index in range(index + 1, min(index + cell.column_count, len(header))):
+                cells[covered_index] = format_covered_cell(_name_column(index))
             if index < len(header):
                 cells[index] = format_cell(cell, columns_by_index.get(index, _TEXT_COLUMN))
         return cells
