@@ -16,9 +16,13 @@ from fedbandit.admin.holdout import draw_blocks, load_assignment
 from fedbandit.coordinator.holdout.assignment import Block
 from fedbandit.coordinator.holdout.comparison import compare_groups, compute_t_quantile
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
+from fedbandit.protocol.version import VERSION
+from fedbandit.protocol.view import KnownSections
 from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.store_totals import read_store_totals
 from tests.admin.harness import open_terminal, run_chain, wait_for_sync
+from tests.coordinator.live import ReplicaClient
 from tests.waiting import wait_until
 
 
@@ -139,6 +143,20 @@ def test_holdout_on_a_running_chain(tmp_path):
             wait_for_sync(store, lambda _: store.select_offer().uses_existing_system)
             wait_until(lambda: terminal.get_status().is_connected)
             assert (decision := terminal.select_offer()).uses_existing_system and decision.offer_id is None
+
+
+def test_existing_system_is_refused_for_stores_that_would_print_nothing(tmp_path):
+    stores = {f"{index:03}": "city" for index in range(5)}
+    with run_chain(tmp_path / "chain", stores=stores) as chain:
+        for store_id, version in (("003", VERSION), ("004", "0.3.0")):
+            ReplicaClient(chain.deployment).call(VIEW_PATH, ViewRequest(store_id, KnownSections(), version))
+            wait_until(lambda store_id=store_id: chain.admin.get_store(store_id).client_version)
+        lines = ["store,checkouts", *(f"{store_id},900" for store_id in stores)]
+        start = ("holdout", "start", chain.write_file("traffic.csv", "\n".join(lines)), "--share", 0.5)
+        assert "1 stores, such as '004', run a" in chain.run_command(*start, "--existing-system", exit_code=1)
+        assert not chain.admin.get_stores(condition="holdout")
+        chain.write_file("traffic.csv", "\n".join(lines[:-1]))
+        assert "use the existing system" in chain.run_command(*start, "--existing-system")
 
 
 def serve_customers(store, generator):

@@ -1,6 +1,7 @@
 """fedbandit holdout"""
 
 import random
+import re
 from pathlib import Path
 
 import click
@@ -18,6 +19,7 @@ from fedbandit.cli.admin_options import (
 from fedbandit.cli.csv_options import INPUT_FILE, decimal_mark_option, encoding_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.admin.formatting import format_gain, format_minute, format_value
+from fedbandit.coordinator.admin.schema import StoreRecord
 from fedbandit.coordinator.holdout.assignment import Assignment, HoldoutDesign, encode_blocks
 from fedbandit.coordinator.holdout.comparison import compare_groups, describe_omitted_stores
 from fedbandit.coordinator.operator_changes.changes import SetHoldout
@@ -75,11 +77,14 @@ def start_holdout(
         click.echo(f"Keeping the draw and the offers in {path}. For others, run `fedbandit holdout stop` first.")
     else:
         totals = read_store_totals(csv_path, CsvOptions(encoding, decimal_mark), has_value=False)
-        segments = {record.store_id: record.segment for record in session.client.get_stores() if record.token_hash}
+        records = [record for record in session.client.get_stores() if record.token_hash]
+        segments = {record.store_id: record.segment for record in records}
         if unknown_ids := sorted(totals.keys() - segments.keys()):
             raise InputError(
                 f"{csv_path}: {len(unknown_ids):,} stores are unknown or revoked, such as {unknown_ids[0]!r}"
             )
+        if uses_existing_system:
+            _check_client_versions(csv_path, [record for record in records if record.store_id in totals])
         blocks = draw_blocks({key: row[0] for key, row in totals.items()}, segments, share, random.SystemRandom())
         drawn_ids = tuple(store_id for block in blocks for store_id in block.holdout_ids)
         session.client.submit_change(SetHoldout(drawn_ids, offer_ids), is_dry_run=True)
@@ -99,6 +104,15 @@ def start_holdout(
         f"{len(assignment.holdout_ids):,} stores {'use the existing system' if design.uses_existing_system else policy}"
         " from their next download. Start counting once `fedbandit stores list --outdated` names none of them."
     )
+
+
+def _check_client_versions(csv_path: Path, records: list[StoreRecord]) -> None:
+    """A holdout's store that prints no coupon at all would inflate the measured gain."""
+    if old_ids := [each.store_id for each in records if re.match(r"0\.[0-3]\.", each.client_version or "")]:
+        raise InputError(
+            f"{csv_path}: {len(old_ids):,} stores, such as {old_ids[0]!r}, run a release before 0.4, whose decisions "
+            "lack uses_existing_system, so their terminals would print no coupon; upgrade them, or delete their rows"
+        )
 
 
 @command.command("stop")
