@@ -65,3 +65,22 @@ The first figures include the profiler, and the second were taken at a load of 1
 The profile of the kernel is flat: some 7,000 vector instructions a refresh, and 11 kB of state that comes from memory.
 Only fewer refreshes would gain much, and their schedule is the client's. The estimator and the planner are now a third
 to a half of `federated`, and run on one thread.
+
+## Campaigns with contexts and hundreds of offers
+
+The refresh has since become numpy over many stores, at about 90 µs per store, offer and day. 12,000 stores with 600 offers and 91 days
+would take 16 CPU-hours, and several GB of tables. No upload depends on a private decision, so the product now gives a learner only to a
+weighted sample of the stores, as the benchmark did by a patch that still kept every store's tables.
+
+| Change | Before | After |
+|---|---|---|
+| Tables only for the sample: changing the active offers | 7.3 s | Not among the profile's first 50 entries |
+| The contexts' best values in a kernel, per set of offers or phase | 16 s | About 1 s |
+| Estimates at 6% of the evidence's latency once that exceeds an hour, and only a new date in between | Every 30 to 60 minutes | Every 2 to 3 hours with a 4-day delay. Regret changed by 0.92 to 1.00 in four runs |
+
+Applying the last rule from the start raised the simulated launch's loss from 2.6% to 3.2%, so it also scales with the newest offer's age.
+
+On that campaign with a 4-day delay, `federated` took 24 CPU-minutes and `local-only` 5, with 109 stores and a sampling error of about 1% of the
+loss. The estimator is now 62% of `federated`, a third of it the fit of cycles, and it runs on one thread. Worker processes for the
+sample could save at most 30%, and were not built. `centralized` learns from every store, so it cannot be sampled: it takes about 2 s a step at
+this size, which extrapolates to 3 hours. Threads would change the order of its sums, and so its pinned results.

@@ -28,7 +28,9 @@ RETRY_DELAY_S = 2.0
 ESTIMATOR_LATENCY_S = 1.5
 ESTIMATE_INTERVAL_SHARE = 0.15
 SLOW_ESTIMATE_INTERVAL_SHARE = 0.06
-"""Of the time from a demand to its evidence. The second applies once that gives more than an hour."""
+"""Of the time from a demand to its evidence. The second applies to a large model, once it gives over an hour."""
+LARGE_CELL_COUNT = 10_000
+"""Segments times active offers. Rarer estimates probably raise the regret, so smaller models do without them."""
 
 
 class FederatedLearner(Learner):
@@ -150,7 +152,8 @@ class FederatedLearner(Learner):
                 interval_s = min(ESTIMATE_INTERVAL_SHARE * request.response_s, 3 * self._get_download_interval_s() - 15)
                 offer_age_s = now_s - self._campaign.offer_start_s[step.active].max(initial=0.0)
                 slow_interval_s = SLOW_ESTIMATE_INTERVAL_SHARE * min(request.response_s, 2 * offer_age_s)
-                interval_s = slow_interval_s if slow_interval_s > HOUR_S else interval_s
+                if slow_interval_s > HOUR_S and self._campaign.segment_count * step.active.sum() > LARGE_CELL_COUNT:
+                    interval_s = slow_interval_s
                 self._next_estimate_s = now_s + self._settings.step_scale * interval_s
         elif step.decision_count.any() and step.online.any():
             coordinator.confirm_models(now_s, 3 * MAX_DOWNLOAD_INTERVAL_S - 15)
