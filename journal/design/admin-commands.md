@@ -83,3 +83,17 @@ took meanwhile, at the same replica; without a command it is about one round, 20
 
 The slowest commands spend most of their time in the file system, about 100 µs for each `store.toml`. An import is
 one atomic command, so every replica pauses while it applies a large one. Split the file to shorten that pause.
+
+## Where a restore finds the settings
+
+Offers, stores, tokens, budgets, users and the audit trail come from these sources, whoever made the change:
+
+| Source | Written |
+|---|---|
+| `settings.backup` beside each `replica.toml` | By each change, whose reply says if a majority has it. Set `settings_path` to keep it on another disk than `data`, and add its directory to the unit's `ReadWritePaths`. `status` warns while it cannot be written, and a file that cannot be read is not replaced |
+| The log of the restoring replica | It is used up to the first entry whose replay crashes or takes 60 s. The command names what it left out |
+| The copy in `changes.sqlite` | By `backup create`, and by each change and `status`. Above 1 MB, those two renew it only after a change from elsewhere |
+| The confirmed commands in `changes.sqlite` | By each change. Those after the newest copy are repeated |
+
+Start the restored replica first, and then every other surviving one. A copy that arrives later, even after further restores,
+supplies each field that no newer change has set. An import sets only the columns of its file, and undoes no pause or retirement.

@@ -52,3 +52,18 @@ store skips a resend only if `merged_count` equals it.
 Not a privacy matter, but the same windows cause it. If only redemptions are reported, the learner sees a rate of 100% until
 the first window closes, which can be days. Always waiting for the window would delay every store's learning by 30 s. Outcomes
 are held only while over a quarter of the last two blocks of decisions have none.
+
+## Every channel
+
+| Channel | Why it is closed |
+|---|---|
+| Which checkouts are shared | That is decided before eligibility is read. An ineligible customer contributes (0, 0), and is charged |
+| Match levels | A run that names a level treats every other customer as ineligible. The store joins such a run only if a checkout has had `match_levels`, which is public |
+| The seal's time | The planner sees no outcome. A redemption counts if it was reported before the seal. An agent waits fixed times for silent terminals, and discards the increment if one stays silent. It never waits for their reports, which have their own connection |
+| Metadata | Values have a fixed width, the digest is salted, times are rounded to 10 s and the checkout rate to powers of √2 |
+| Tags, store IDs and local dates | The operator sets them, and they pause an offer before the planner sees it. A checkout that names such an offer names an unknown one |
+| Other coupons on a shared decision's receipt | They follow the view, not the learner, and have no cap |
+| Caps | Use is never reported, only the rounded checkout rate. Shared decisions have their own reserve, which counts ineligible customers too. Leases are renewed by the number of checkouts |
+| Held downloads | The coordinator chooses when one ends, so the next step waits for the snapshot schedule |
+| Crashes | Shared decisions are saved in whole snapshots, on a fixed schedule. Outcomes are also appended on a fixed grid, by a thread that no request waits for. A decision that only that thread has saved is private after the restart |
+| Running time | Noise is drawn in advance, in blocks. Background steps make the same calls for all outcomes, and are padded to multiples of at least 50 ms, or 100 ms after a view |

@@ -65,3 +65,21 @@ so an abandoned report is repeated. The holdout's members stay in the last comma
 
 Every random restore history compares the result with merging the whole copy. Forty random interleavings passed even without the counter, so a directed test
 covers it. With the stores gone from the last command, it still took 1.1 to 1.5 s: it compared 19 fields of each of 10,000 offers, although they were equal.
+
+## Bounds of the server
+
+| Limit | Value |
+|---|---|
+| Request body of a store, of an operator | 128 KiB, 32 MiB with at most 500,000 commas, within 60 s |
+| Headers | 16 KiB, within 30 s |
+| Waiting requests per token and ingress worker | 8 |
+| Load above which a worker drops connection attempts | A lag of its TLS thread of 30 ms (some) to 100 ms (all); 900 active connections; 2,000 waiting requests with heartbeats, or its window without |
+| Held downloads | 900 s; one per store and ingress worker; 75% of the workers' file limits, beyond which stores poll |
+| Offers in an increment, in the catalogue | 1,000, 10,000 |
+| Size of the catalogue, in MessagePack | 5 MiB |
+| Stores, segments, gateways | 250,000, 256, 64 |
+| Stores in one change, and so in a holdout | 25,000. The commands split a larger change into parts, each of which is atomic |
+| Length of an ID | 64 characters |
+| Retained per store | 2 merged grants, 64 unmerged grants, 64 gaps and one more per resend up to 1,024; after a restore, the digests of 32 sequence numbers |
+| Evidence rows for the estimator | 400,000 |
+| Operator command IDs remembered for retries | 1,000 |

@@ -49,3 +49,32 @@ Enforcing `campaign_end_s` everywhere would have stopped an upgraded chain whose
 a store with a slow clock serve nothing before its first view, because `init` sets the start to now. So `set-campaign`
 sets a flag, and the coordinator clamps each offer's dates in the catalogue that a store receives. The same per-store
 catalogue enforces `segments` and a fixed holdout, so terminals, offline stores and stores on 0.1 need no new logic.
+
+## Each input as read
+
+| Input | Read as | Option |
+|---|---|---|
+| Text | UTF-8, which Excel calls "CSV UTF-8" | `--encoding cp1252` for Excel's plain "CSV" |
+| `1234.5`, `1,234.50`, `1.234,5`, `1 234,5 €` | the number | |
+| `1.234` or `1,234` | like the column's other values; refused if they do not settle it | `--decimal-mark` |
+| `2027-02-01`, `1 Feb 2027`, `2027-02-01T08:00+01:00` | the date or time, in UTC unless it has an offset | `--time-zone Europe/Berlin`, or `FEDBANDIT_TIME_ZONE` for all commands |
+| `01/02/2027` | like the file's other dates; refused if they do not settle it | `--date-order dmy` |
+| The segments `City`, `city`, `city.` and `city;` | one segment, with a warning: a spelling without a final separator, then the enrolled one, then the most frequent | |
+| A last row `Total` with an empty name or segment | ignored, with a warning; any other totals row is refused | |
+| The ID `7` when `007` exists and is not in the file | refused, because the spreadsheet probably dropped the zeros | |
+| `46419` as a date, `4E+12` or `'007` as an ID, `95¢`, an unquoted `1,80`, `24:00`, `#N/A` | refused | |
+| A line above the header | a title, with a warning; refused if it looks like a row, as after sorting | |
+| A second header with other titles, or in another order | refused | |
+| The column `segment` in the CSV of `offers rank` | refused, because it would limit the offers to that segment | |
+
+In a workbook:
+
+| Input | Read as |
+|---|---|
+| Several sheets | the only visible one with the columns, or the one of `--sheet NAME`. Hidden rows count |
+| A number or a date | its stored value, without options. Text cells are read as in CSV |
+| A number as an ID or text | as displayed with the format General, `000` or `0.00`, so leading zeros stay. Refused with another format, or above 15 digits |
+| A date outside `start` and `end` | refused, because the spreadsheet converted it |
+| A formula | its saved result; refused without one |
+| Cells merged downwards | the same value in each row |
+| Over 32 MiB or 100 times its size when unpacked, or about 350,000 cells in all sheets | refused before it is parsed |

@@ -76,3 +76,38 @@ The table in `docs/privacy.md` is from commit `82ec6c1`, with the new learner. T
 filter and the earlier learner, at their default trials: `repeat-customer` 0.55, `dishonest-coordinator` 0.75,
 `dishonest-aggregator` 0.78, `sampler-time-unpadded` and `block-time` 0. Planted: `private-upload` 3.65, `low-noise` 1.24,
 `outcome-trigger` 2.96, `collusion` 2.90. No single run covered all cases; one takes about 50 minutes on three cores.
+
+## Budgets, copies and restores as built
+
+A lower ε or a longer period applies at once. A higher ε or a shorter period applies once the store has its new `store.toml`
+and has restarted. Each download states the file's ε and period, and `stores list --condition budget-differs` names the stores
+that have others. `write-configs` and `import` take from the coordinator only what is stricter than this directory's last
+`set-budget`. A value that was edited in a file stays, unless `set-budget` is stricter.
+
+| `reached_limit` in the status | Meaning |
+|---|---|
+| `keyless_account` | Only checkouts with a key still contribute |
+| `increment_count` | The coordinator's limit per period, by default 2,000 |
+| `all_customers` | Charges of unknown customers have spent every account |
+| `key_capacity` | 4,000,000 charges in this period |
+
+`is_budget_exhausted` means that a limit is reached. For `keyless_account`, it also needs under 10% of about the last 1,000 checkouts
+to have an unspent key, which is too few for a plan. Each download has the flag. The store still gets views and learns
+locally. `epsilon_spent` and `lifetime_epsilon` are the highest charge of one account.
+
+Charged keys are kept for the period as keyed 32-bit hashes: 12 bytes of memory per key and 4 bytes of disk per charge.
+A collision only excludes a customer. `fedbandit audit store.toml --json FILE` exports every sealed increment, with its
+bytes and its number of keyless decisions.
+
+An increment costs at least 0.05, or a tenth of the store's ε if that is less.
+
+| Event | Effect |
+|---|---|
+| The state directory is copied or restored from files | Its unsealed shared decisions stay local, whatever the coordinator says. A marker file's inode and change time show the copy; `chown` and `chmod` look the same |
+| Only `store.sqlite3` is lost | The accounts come from `charges.backup`, which is written after each grant and treated as a copy. The period restarts |
+| The ledger shows a grant that this state did not request | Its customers are unknown, so every account is charged, and the period restarts. At the usual cost, sharing ends for that period |
+| A clone has later grants than the pending increment | The increment is charged once if the coordinator repeats its grant. Otherwise all of the ledger's new grants count as the clone's |
+| A copy's first reply shows a restored coordinator | Every account is spent for the period, also if ε is raised later. The copy of a state that never had a reply counts as a new state |
+| A new state's first ledger may have lost grants in a restore | The same, until the operator confirms that the store is new |
+| A copy of the coordinator's settings shows a lost grant that this state did not request | Every account is spent for the period |
+| Upgrade from 0.1 | What the store had spent is charged to every account |

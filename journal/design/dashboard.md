@@ -52,3 +52,21 @@ A fixed overlap either cuts off the stores that are late or leaves all old token
 store needs. Instead, each old token ends when its store first uses the new one, which replicas report with their
 clock ticks, and the operator ends the rest. The tick names the token's hash, so a late report cannot end the overlap
 of a later rotation.
+
+## Exact definitions
+
+| Item | Meaning |
+|---|---|
+| Per checkout | Value times mean redemption rate; chain-wide, the mean over all stores that are not revoked, with 0 where the offer is not served. Single stores vary more |
+| Redemption rate | As of the last published model. An offer that is not active shows its recorded result |
+| 95% interval | Includes the errors of the chain's level, the delay and the eligible share, and every rate that the offer's own evidence allows. It can reach 100% until increments have waited for most of the outcome window, and without any redemption, because reports may still come |
+| No usable evidence yet | The offer's increments have no weight, are newer than the last model, or were sealed before its redemptions could arrive |
+| Chance best | Under the last published model. It includes the uncertain delay of each outcome window, but not that of a single offer whose late redemptions no increment has shown yet. Errors that offers share cancel, so it can be high although their intervals overlap. A segment has a leader only once its own stores have usable evidence |
+| Estimated gain | Each segment's leader against a random offer, by the model. A holdout measures the real gain |
+| Over time | The recorded values of the leading offers, on up to 32 days that span the campaign |
+| Budget left | The percentage omits the same stores as "Runs out", unless no store remains. The counts include them |
+| Runs out | The budget left divided by the last day's spending, unless most stores renew before; too early at a launch. It leaves out a holdout, and stores without a contact in seven days |
+
+Tables show 100 rows at a time, and exports all. In CSV, text that a spreadsheet would evaluate gets a leading apostrophe. At
+120,000 stores, 600 offers and 256 segments, a page takes 0.6 s of CPU (`python -m benchmarks.large_state --segments 256`,
+on a busy AMD EPYC virtual machine).

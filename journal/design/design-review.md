@@ -203,3 +203,72 @@ Not changed:
   One such gap was found and closed: within 2 s of its first tick, a ready replica became unready again if logged time
   lagged by 3 s before the next tick committed. The failure did not recur in 18 runs before that fix, so its cause is
   not confirmed. journal/fault-testing.md has the later reproduction and the fix.
+
+## Why each limit exists
+
+| Case | Result | Why |
+|---|---|---|
+| A crash | The last 0.25 s of decisions and outcomes are lost, plus any time for which the thread that saves them waited for a core or the disk | A checkout never waits for the disk |
+| A crash during a shared run | Up to 10 s of its decisions become private | Only a commit records them as shared |
+| A terminal is cut off at a seal, or was killed without `state_path` | After one more outcome window, at most 2 days, that increment is discarded, at no cost in budget. Later ones lack what the terminal redeems of other terminals' coupons until it returns | It looks like a removed terminal |
+| A terminal is killed during a checkout | One coupon counts as unredeemed | A kill just before the print leaves the same files as one just after |
+| A store with a read-only disk restarts offline | It forgets a recall until its next view, or for at most `max_view_age_s` | Its files are those of a store that never got the recall |
+| The state directory is lost | The store keeps learning, but shares nothing for a whole budget period: without `renew_every_days`, never again | Any customer may have been charged |
+| The operator raises ε or shortens the period | A store follows only with its new `store.toml` and a restart | The store's own limit binds |
+| A crash with a decision log that is a pipe, or was just rotated | The last second's events can appear twice | The log cannot be read back |
+| A link ends every connection within the size of a model (1 to 50 kB) | The store gets recalls, but no view | A model is sent whole |
+| A TLS handshake takes over 10 s | It needs `handshake_timeout_s`, which costs half to two thirds of a replica's capacity in a storm | The HTTP server's own timeout is fixed |
+| A crash, or a lost state directory | `coupons totals` lacks those 0.25 s, or everything | Totals never leave the store |
+| A store is restored from a copy | In its totals, a redemption that is reported again counts again. After the rollback of a whole machine, that day keeps the longer of its two histories | The copy lacks what came later |
+| A terminal cannot reach its agent | It ends offers, but starts none | It has only the last ranking |
+| A store has not had its first view | It withholds tagged offers, and narrows local dates | The view brings its tags and its time zone |
+| A slow disk under gevent | Decisions are delayed | SQLite's calls block every greenlet |
+| The logs, `changes.sqlite` and the replicas' `settings.backup` are all lost | Changes after the time that the restore prints are undone, even a revocation | No copy has them |
+| A restore has lost every record of the grants to a store's running clone or file-system snapshot | The copy charges its customers again. So does a wiped store that `confirm-new` names, or that is imported with a `tokens.sqlite` that shows no file for it | It sees what an intact or new store sees |
+| Two such copies use the same sequence numbers | Both increments count for the first 32 numbers, and later ones are refused as `conflict`. If they share more, a second restore can skip one without an error | The state for each store is bounded |
+| The backup is older than the aggregator's retained batches (at least 400,000 offer entries) | Their totals return, but not their evidence | Keeping every batch needs unbounded state |
+| A single replica's clock is ahead by less than `max_downtime_days`, or jumps; two of three replicas have clocks that disagree | Offers start and end at the wrong time, and `status` warns, until `time correct`. A budget period that ended early stays ended, but the store's own still binds | One clock cannot see its error, and two cannot outvote each other |
+| A single replica's whole disk is an old copy | It serves until a store that has seen a later state connects, and then asks for a forced start. Stores of 0.3 do not reveal it | Only stores remember the later state |
+| A second fault before the fence, or the loss of one of the fenced pair | Two of three replicas wait for the third or a forced start | An intact disk looks like one that was rolled back |
+| A crash in the first start of a restored log | All replicas can wait. `status` says to repeat the restore, which loses nothing | The same |
+| A bit flips in the leader's database after its last check | A lagging replica can copy it. That replica detects it, and waits for an intact copy | etcd has no hook before the transfer |
+| Every disk's fsync takes 1.5 s | Uploads wait for up to 20 s, and from 2.5 s on until the disks recover. A higher `election_timeout_s` tolerates slower disks | Raft's timers expire |
+| A gateway's machine is compromised | Rotate its stores' tokens and the authority | It terminates TLS. Its token and a backup suffice to act as any store |
+| The stores' addresses change | A connected store learns them within 15 minutes. It returns to a restarted server after about 80 minutes | They travel with the view |
+| All URLs that a store knows are retired before its next view | It needs a new `store.toml` | It knows three learned ones, the one of its last view, and those of its file |
+| A planned restart | The uploads of the server's last moment are refused, and repeated elsewhere within a second | A draining server has to stop at some time |
+| A replica has no quorum | It shows pages from its last state, also to a user who was removed since, and accepts no change | It cannot learn of the removal |
+| An editor makes 25,000 changes | They displace older entries of the audit trail, so export it. Changes of certificates and replicas are not in it | The trail is bounded, and records the log |
+| Another user imports many offers during an edit | The page can ask to repeat the edit | Conflicts are detected by 1,024 hashes of IDs |
+| No wait has reached the outcome window yet | Intervals are wide: with a 4-day delay and a 28-day window, about 30 times for two weeks, and then 5 times. Ranks within one window are unaffected | A later wave of redemptions cannot be excluded |
+| Stores are closed for days, or their reports are held back | An interval's lower limit can be near 0 until later rows arrive | That looks like a fall |
+| A leader falls while redemptions take 1.5 days | One store in 20 still serves it after four days | It looks like late reports until another offer's test has its outcomes |
+| A chain has under about 135 stores, or its stores differ much more than its offers | An offer may get no rate, and a later rise may go unreported | Measuring would cost the stores more than it saves |
+| Stores have no customer keys | Each has one increment per budget period, and a set of offers needs about four for a rate. Without `min_delay_s`, up to a quarter spend theirs at a launch, before slow redemptions arrive | Keyless checkouts share one account |
+| Some calls pass `match_levels=None` to mean "no match" | That reveals a match, so pass `{}` | Whether a call has levels is public |
+| A niche is in under 2.5% of the rows | Stores test one such offer, or a few if they differ widely. A false one costs them about 10% more regret | It looks like false uploads |
+| Rows from 0.1.0 | They count until the first row with a slot arrives. Until then 1% of the stores can move a rate by up to 20% | 0.1.0 had no lottery |
+| A pilot from before the upgrade from 0.2.0 had under 5% to 10% of the stores that had connected by then | Its rows stay in the totals, but not in estimates | 0.2.0 recorded no first contacts |
+| At most 1% of the stores have rows from under a wrong clock, or resend a pilot's rows after the rollout | The same | So many may be faulty |
+| A chain has under about 400 stores, few that pass levels, no customer keys, or distributed privacy | Only its stores learn the lifts of match levels. They can miss an offer whose lifts differ widely from the others' | Runs that name a level need many customers, and a slot that the chain can see |
+| An unquoted comma gives a CSV row a valid number of cells, as in `tea,Tea,1,80` under four titles | The row is misread, so check what `--dry-run` prints | Its bytes are those of a valid file |
+| A payload has over 2,000 characters; a store or an offer over 100 tags; an offer over 25,000 store IDs; all offers over 256 lists of tags; a file on the page over 260,000 lines | It is refused | The same catalogue goes to every store |
+| An import has over 500,000 values of offers, or would use over 256 segments between its parts | It is refused. Import from several files | One change must apply quickly |
+| Redemptions come after the outcome window | An interval can miss them until the campaign is a few times as old as their delay. Delays over 12 days are not found | Only waiting shows them |
+| A store is excluded after its evidence was evicted | The recorded rate stays, with `ignores_exclusions` | The rows no longer exist |
+| Offers are limited to tags, stores or local dates | The recorded gain treats their limits as independent, and counts local dates from the first start to the last end in the chain | Results are by segment and UTC day |
+| A few stores have most of the value | A holdout's 95% interval is widened, and covered 94% in the worst simulated chain | Few stores decide the result |
+
+Finer points of privacy and replication:
+
+- A snapshot of a whole file system or machine includes the marker, so only the ledger exposes it. A memory snapshot also
+  copies unused noise: restart a process that was resumed from one.
+- If a step overruns its padding, the coordinator sees by how many multiples. A reported outcome adds 15 to 30 µs to a
+  snapshot, and a restart replays up to 15 minutes of them. Terminals' offline decisions, the decision log, the moment at
+  which a disk fills and the writes that survive a power loss also depend on outcomes. Python is not constant-time.
+- A terminal's reports share the link and the agent's processor with its refreshes and checkouts. If a batch saturates either
+  until one of those times out, the time or the counts of an increment change.
+- OpenDP saturates a draw at 64 bits, with probability exp(−9e9).
+- A follower that knows of its damage stops if it loses its leader before its repair, so a quorum that needs it waits for that leader.
+- A replica that cannot reach the leader is unavailable. So is a restarted one while the leader reaches no follower's control port.
+- etcd keeps its last 5,000 to 7,000 writes in memory, whatever their size.

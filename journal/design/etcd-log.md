@@ -74,3 +74,23 @@ etcd's database has no checksums. Each record has a CRC, and all entries share o
 revision shows as a gap. Watching the whole key space would show gaps too, but would send every snapshot chunk through
 every Python process. A database that skipped or repeated a write is consistent in itself; the comparison with a
 majority at each start is there for that case.
+
+## The checks of the database
+
+etcd's database has no checksums, and a new member receives it byte for byte (`supervisor/verification.py`). There are two checks:
+
+- **Checksums.** The member rereads its snapshot and every later revision of every key. Values must pass their checksums, each
+  revision must follow from the previous one, and the names in the file must be those in etcd's index.
+- **Comparison.** Every key's revisions match a majority's. A member that disagrees counts only if it passes its own checksums.
+
+| When | Checks |
+|---|---|
+| Before a member serves | Both |
+| Before an admitted member copies a database | Both, on the source |
+| After a running member has received a database, and every minute; less often if it takes over 1.2 s | Both. Only the checksums if a replica is unreachable and the quorum needs this member. |
+| Every 5 s on the leader while a voter is absent; less often if it takes over 0.25 s | The checksums, because etcd sends the database to a running member that has missed 5,000 writes |
+| Two voters disagree, or a start without a quorum copies a database | The checksums, and that the database applied each write in its own write-ahead log once |
+
+A member whose keys differ stops at once. A serving member that fails a checksum gives up the leadership, and is replaced if the
+others form a quorum. Otherwise it keeps voting and serving from memory, and saves a snapshot, which replaces the damaged revisions
+on every member.

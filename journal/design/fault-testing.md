@@ -454,3 +454,68 @@ cohorts' deadlines. `check_recovery` therefore reports this history, and every o
 - Restores, forced starts, wiped stores, five replicas and replicas' clock jumps ran only on one machine.
 - No run reached a replica's limit of 6,000 held uploads.
 - `check_replies_are_current` compares only the stores of one machine, because it needs one clock.
+
+## Rules, faults and exceptions
+
+| Promise | The history must show |
+|---|---|
+| **P1.** An acknowledged increment is durable on a majority and counted once | Each view's checksum is that of the distinct increments, or the aggregator's batches, merged up to its version. After a restore, the last epoch holds every acknowledged one. A granted increment is neither refused nor abandoned, within the limits below |
+| **P2.** Views never go backward, and include the store's acknowledged increments | No decision uses an older version, also after a restart. No replica answers from a stale state, also after a hold. One version is the same bytes everywhere. One wrong clock never moves logged time |
+| **P3.** A contribution is noised once, and no budget is exceeded | Retries are byte-identical, and follow their grant and charge. Neither a regular customer nor the keyless account pays more than the lower limit, through renewals and clones. Noise is fresh and has the paid scale. A spent budget is reported. The aggregator unmasks an increment once |
+| **P4.** Decisions never wait on the network | They continue during stalled requests, never take over 1 s apart from waiting for a core, never fail, and report the time since their view was current |
+| Outcomes and operations | A written outcome survives a crash, decision IDs are unique, and a confirmed change of an offer or a budget survives a restore. Every catalogue and offer state has the last recall. A revoked gateway serves nothing after 1 s |
+| Print caps | Neither prints nor the quotas that stores received exceed the cap. No store prints more than its quotas, and no terminal prints a capped offer by itself |
+| Terminals | A terminal's version never decreases, also across restarts. Its saved outcomes reach the agent. It obeys a recall within 30 s after the faults end, or 120 s after those of replicas, and keeps obeying without the agent |
+| Recovery | Within 120 s after a fault ends, every replica answers and uploads resume, without an operator. Two of three replicas serve after their fence and a restart, and so does one with a wrong clock. During a planned restart, an upload is answered within three retries or 2 s |
+
+The checkers follow each state directory of a wiped, restored or cloned store (`tests/faults/copies.py`), and excuse only this:
+
+| Excused | If |
+|---|---|
+| An acknowledged increment is missing | A restore lost it, and every directory that had sent it was deleted. Or its store never got the acknowledgement, and a copy has taken its sequence number |
+| A sequence number or a budget is used twice | A restore lost one copy's grant, the other was running or is a snapshot, and no ledger showed it that grant. Or a copy uploads under its lost grant, before any reply of the new epoch |
+| A store has not charged a copy's increment | A restore lost it, and the store's budget renews. It then pays with a whole period |
+| A granted increment is withheld | It never left the store, and a lower limit or another copy's charges may have overdrawn its budget |
+| A budget is reported as spent early | Both a copy and a restore came before, or by one increment that was pending in two copies |
+
+A round injects one to four faults for 1 to 15 s. Half of the rounds start as all stores upload at once. The seed
+determines the faults, but not the interleaving.
+
+| Target | Faults |
+|---|---|
+| Replicas of either party | Killed, paused or overloaded; an old, empty, corrupt, slow, failing or full disk; a second restart during a fence; partitions; clock jumps |
+| Links | Down; lost, delayed, reordered, duplicated and stalled messages |
+| Stores | Killed at each step of an upload; restored, wiped or cloned; a full disk; clock jumps |
+| One agent and its two terminals, in runs on one machine | Killed, also just after a recall or with a full disk; the agent stopped or paused |
+| Gateways, with `--gateways G` | Killed, drained, paused, revoked, cut off from the replicas or left with a stale one; lost with a replica, as a whole site; wrong addresses in the views |
+| Operator | Changes of offers, caps and budgets, and recalls that travel as an offer state; with `--restores`, old backups, forced starts, and flipped bits in a single replica's log |
+
+Partitions and full disks need user namespaces, `unshare` and `ip`; slow and failing disks need `strace`. A run names the
+faults that it skipped. After a violation it exits with 1 and keeps the history.
+
+The clock runs 200 times faster, and stores seal several increments a second. Of every 11 stores, four run the product's
+planner under a constant demand, two have customer keys, and two renew a small budget. The demo runs the
+planner under the estimator's demand. `pytest tests/faults` plants bugs, and shows that every checker can fail.
+
+`python -m tests.faults.lifecycle` runs the shell blocks of operations.md on one chain, with faults between and during
+the steps. A pilot on one replica grows to three, gains a public name and gateways, changes its addresses and loses a site. It is
+then upgraded to a build with a new command, rolled back, upgraded and finalized.
+
+## Separate machines, for 0.2.0
+
+Separate machines were last used on `9c1ed29`, for 0.2.0: 129 faults and 4 storms of 4,000 stores, without a violation.
+They had a 20 ms round trip and 0.2% packet loss, and the replicas 2 cores each. A power loss drops every
+unsynced write, and lasts 1 to 2 s. The table gives the longest time without an acknowledgement, with 44 stores.
+
+| Fault | Local | Distributed |
+|---|---|---|
+| One replica loses power | 0.6 s | 0.5 s |
+| Every replica of the coordinator loses power | 5.7 s | 6.8 s |
+| A restore, and 2.5 s later the aggregator loses power | 8.4 s | 11.4 s |
+| A forced start from a lagging replica | 9.3 s | 11.0 s |
+| The stores' machine loses power for 6 s | 8.3 s | 11.9 s |
+| p99 of a storm of 4,000 `StoreClient` processes on 48 cores | 3.6 s | 4.5 s |
+| The same, while every replica loses power | 9.0 s | 13.6 s |
+
+On `06dd073`, five replicas also passed on separate machines in both modes, with power losses and one clock 60 days wrong (87 faults).
+Copied stores ran only on one machine. `check_replies_are_current` compares only the stores of one machine.

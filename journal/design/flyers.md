@@ -76,3 +76,15 @@ with 50 customers instead of 1,000, it then gave 1.81 to 1.88. Checking the 40 e
 - With 250,000 stores and the most tags, checking or applying a change of tags takes 0.4 to 0.5 s of the core (`python -m benchmarks.command_limits`).
 - Trust uses an offer's present share for all of its rows, and does not check that a row's store has the tag.
 - The demand for evidence does not know the shares.
+
+## Each event in the totals
+
+| Event | In the totals |
+|---|---|
+| A decision with an offer | One print, on the store's local day, or the UTC day without a time zone or a first view. From a reboot until the next view, the wall clock decides the day. A checkout that a terminal withdraws is none |
+| Its first outcome, if redeemed | One redemption in the store that printed it, on the day of the report or of `coupons import`. None once the decision has expired |
+| A redemption after 40,000 other offers have left the catalogue | An empty `offer_id`, or another offer's after 65,535 new ones |
+| An offline terminal's events | On their own days, once they reach the agent. So export a day after its terminals have reconnected |
+| A crash or a power cut | Nothing counts twice, and only what the store loses is missing. An export lacks the last 10 s of a running store, or of a crashed one until it restarts |
+| A lost state directory | Keep the earlier files. What followed the last export is lost, and so are later redemptions of the lost decisions |
+| A state directory restored from a backup | The same, and a redemption since the backup counts again if it is reported again. After the rollback of a whole machine, that day counts only the longer of its two histories |

@@ -174,3 +174,15 @@ uploaded, obeyed a recall and resent after a restore through two gateways.
   that has moved, but would warn wrongly wherever a gateway reaches a replica under another name.
 - **A patch crossed a link once for each store.** After a change that the replicas had not retained, 5.3 kB of patch tripled the links' traffic, to 840 Mbit/s for each replica.
   A response still has one shared range, which is now the larger of its model and its part of the patch.
+
+## The link's rules
+
+A gateway runs the same ingress workers. Each has one *link*, over TLS, to an ingress worker of one replica.
+
+| | Rule |
+|---|---|
+| Content | The stores' unparsed requests with their tokens' hashes, and queries for reports. A link carries no operator's request and no log command. A model crosses it once |
+| Credential | A token, which the core checks ten times a second. Before the first check a frame has at most 1,000 bytes, and then 16 MiB |
+| Backpressure | Each check grants a window: the core's 4,000 waiting requests divided by its busy links, and 1,000 holds divided by all |
+| Failover | After a refusal, 0.6 s of silence or 1.5 s without a response, a worker sends its open requests to another replica, trying one more every 0.3 s. Its holds stay. It tries its preferred replica again every 10 s |
+| Outage | After 4 s without a replica, it answers `unavailable`, also to its holds |

@@ -42,3 +42,16 @@ It still costs goodput. On one machine at 25,000 offered stores a second, altern
 12,399 against 14,171, 15,006 and 7,653, the last while the host withheld the cores. The core then handles 1.3 hedges per
 store. A run with 100,000 stores in a second gave no figure: all three tries passed a limit of 55 s while about one core was
 busy, probably in the benchmark's set-up, which plans each increment in about 0.3 ms. The release had 11,650 to 14,152 a second there.
+
+## The rules in full
+
+A view has the chain's `store_urls` if their tag differs from the store's. The store saves them, takes three by rendezvous hashing
+of its ID, and tries those first. Then come the URL that delivered its last view and those of its `store.toml`, so a wrong list strands no store.
+It verifies each with its own authority.
+
+A TLS handshake must complete within `handshake_timeout_s`.
+A request without progress for 0.2 s or 2.5 round trips is repeated on up to three other connections, and the first reply wins.
+A TLS handshake gets 0.5 s, and a name's resolution 1 s.
+With `Prefer: heartbeats`, a request that waits for a working core gets a heartbeat after 0.1 s and then every 0.5 s, which postpones that.
+Each of up to three calls of `request_sync()` adds one more connection to a request without progress for 1 s.
+After two replies from another URL a store returns to its first, and after four and then eight if that fails.

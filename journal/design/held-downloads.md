@@ -63,3 +63,22 @@ replica does not know the others' load, and a lost hold shortens the store's lat
 
 At 120,000 stores the wave takes 6 s, although the release rate allows 3.2 s; the cause was not isolated. Uploads were
 0.2 s slower during it. A change sends the whole catalogue, where a delta would be a tenth of it.
+
+## Tickets, notices and heartbeats as built
+
+With `hold` (`timeout_s`, `estimates_delay_s`, `heartbeat_s`), an ingress worker delays the reply until the catalogue
+changes, the model changes and that delay has passed, or the timeout. The view's age starts `held_s` after the request.
+An upload closes the held connection.
+
+The core authenticates a hold once, gives the worker a *ticket*, and keeps nothing. Twice a second, and at once after a change, it
+makes a quorum read and *reports* to each worker which groups of holds have ended, and which stores' settings have changed.
+
+| The hold ends by | The reply |
+|---|---|
+| A change that withholds an offer | A *notice*: one reply for all stores of a segment, without a ledger or a model. The store obeys it at once, and fetches the view next if the change also adds something. The worker issues the store's next ticket itself, and confirms those in batches |
+| Its timeout, a model, another change, or a change of the store's settings or token | From the core, after a new quorum read. A store takes early models only within 0.3 MB a day and its download limit |
+| The loss of the quorum, or draining | `unavailable` |
+
+Every 24 s, and only after a report, the worker sends a *heartbeat*: the byte `0xc0` of a chunked response. The reply's status,
+in two bytes, and its body follow the heartbeats. A store notices a lost hold within 27 s, or later on a slow link. After two in
+a row, it uses holds of 10 to 20 s without heartbeats for about an hour. Those pass a proxy that buffers, and take 3 MB a day.

@@ -287,3 +287,25 @@ The whole audit then passed in one run, with 31 cases at their default trials. d
 
 Left: `hold-time` uses a pipe, not TLS. A coordinator that refuses thousands of increments can lengthen the store's search for
 resends by some milliseconds of the padding, which takes weeks at one increment per upload interval.
+
+## The audit's cases
+
+| Case | Bound | Planted bug | Bound |
+|---|---|---|---|
+| One checkout; a repeat customer | 0.83; 0.56 | Private decisions uploaded; too little noise | 3.60; 1.31 |
+| A regular through crashes and claimed renewals | 0.69 | Keys not charged; early renewal | 1.82; 1.97 |
+| A regular and restores | 0.72 | Foreign grants charged as keyless | 1.84 |
+| A regular and an upgrade | 0.76 | The old account charged as keyless | 2.05 |
+| Restores that the coordinator hides | 0.77 | Copies trusted | 2.25 |
+| Distributed: a dishonest coordinator; aggregator | 0.77; 0.77 | The servers collude | 2.83 |
+| Runs that name a level: one checkout; a regular; the first match | 0; 0.21; 0.35 | Keys not charged; None for no match | 1.70; 3.66 |
+| A regular who uses up a quota | 0 | Shared decisions read the private quota; the reserve skips ineligible customers | 2.96; 2.96 |
+| Eight cases of running time, one with a held download | 0 | Seven leaks through timing | 0.04 to 3.07 |
+
+The client attains ε = 1 in the first five rows and with levels, so the gap to 1 is the intervals' width. Every metadata bound without a planted
+bug is 0, and any positive one is a leak. The cases ran on an AMD EPYC virtual machine at commit `61a92ed`,
+and those of levels at `e737c7d`, with only 400 trials (1,000 for the keys). Those of quotas had 200.
+Those of running time need idle cores: with three runnable threads per core, the audit missed two planted leaks.
+
+`tests/client/test_non_interference.py` compares whole transcripts exactly, and the fault checkers follow a
+regular customer through crashes, restores, clones, renewals and upgrades.

@@ -44,3 +44,38 @@ silently. Eight earlier fixes had each added a case to `is_outdated`.
 with 256, of which 45 kB go when it becomes final. As plain 16-bit floats, the rates of 256 segments took 1.7 MB.
 With 150 real stores whose level falls by a quarter each day, two ended offers stayed at 26.8% and 30.2% (true: 25% and
 30%) when a new segment was enrolled. In 0.3.0 they fell to 14.4% and 18.0%.
+
+## Definitions and refits as built
+
+| Item | Meaning |
+|---|---|
+| Campaign | `offers set-campaign` begins the next one with another `--start`, or with another `--end` after the last has passed |
+| Rate | The mean over the offer's served time, without days on which it had no evidence yet. Days weigh by duration, not by traffic |
+| `value` | The mean per redemption, if it changed |
+| Rank | By value per checkout while served. An offer that was paused for longer than it was served has none |
+| An offer with `tags` or `store_ids` | Its rate is that of the stores that serve it. Its rank and the gain count it by their share of each segment, as if different offers' stores were independent |
+| An offer with local dates | It counts as served from its start in the chain's easternmost time zone to its end in the westernmost |
+| Gain | Each segment's leader against a random one of the offers that were served at the same time. An offer without evidence counts by its prior. A holdout measures the real gain |
+| `increment_count`, `decision_count` | With a selection, of the evidence dated within it, including runs that outlasted the offer. Otherwise the offer's totals |
+
+| Event | Effect on a finished day |
+|---|---|
+| A pause, retirement, new value, new segment, move of a store, new campaign or failover | None |
+| A late upload or redemption, up to 60 days after the day's longest outcome window | The day is fitted again. Later days of the same offers use that evidence too. If the evidence table has evicted rows of the offer, the new rate counts only if its interval is narrower |
+| `stores exclude` or `include`, in the same time | The rates that used the store's evidence are fitted again, if half of their rows remain. Otherwise they stay, with `ignores_exclusions` |
+| An outage or a wrong clock that skips over 14 days | No day stops accepting late evidence for the next 14 days. `time correct` moves what was served after the jump back with the time |
+| A restore | The backup has the results, and each replica's copy of the settings has the newest 16 MiB. With neither, the days after the backup are recorded under its catalogue, from the resent increments |
+
+Fits take at most a tenth of the estimator's time, and the running day lags by up to ten minutes.
+
+| Kept | For |
+|---|---|
+| Gains | 2,000 periods. A period is a day, and ends early with a new campaign or set of segments |
+| Offers' chain-wide rates | 371 recorded days, within 64 MiB |
+| Offers' rates by segment | The same, within another 64 MiB |
+| A retired offer's evidence and its own rows in `/admin/v2/totals` | 90 days, and while late evidence can change its results; at most 20,000 offers |
+
+Its totals then join the record with an empty `offer_id`. Uploads that name it still count exactly once.
+
+Export what you need for longer. A campaign whose first days have expired shows the remaining ones, with their dates. A
+report has at most 1,000,000 rows; above that, select a segment, the chain or fewer days.

@@ -77,3 +77,24 @@ and a store that is also wiped is refused until its sequence numbers pass the wa
 The uploader holds the pending increment and at most 64 resends, and reads the others from its database in pages. It reads before it
 adopts a ledger, so an unreadable table fails that request and changes nothing. A start still scans the table, to check
 the checksums and count the acknowledgements. The file keeps growing, because the audit and a restore need every increment.
+
+## Resends in a new epoch
+
+A restore or a forced start begins a higher epoch. Each store then sends its acknowledged increments to `/v4/resend`, in
+order and byte for byte, and the coordinator merges and charges those that it lacks. A store sends a refused one to the next epoch.
+A request stops at a sequence number that was granted to other bytes, so that the reply's ledger shows the grant of the store's clone.
+Both increments count, since the coordinator tells them apart by their digests. If it has not retained those, it answers `conflict`.
+
+The bytes have already left the store, so a resend is charged to the period that it names, but obeys neither the upload interval
+nor a limit. The same holds for a reservation that an earlier epoch had granted. Each store has an *allowance* of such grants:
+one per upload interval that logged time has skipped since the backup, plus one per restore, or its number of merged increments
+while a copy of the settings shows missing ones. The coordinator cannot verify a resend, so a modified client can exceed the
+coordinator's limits by its allowance. That costs no other store any privacy.
+
+Evidence is never dated after logged time. If most clocks are behind during a resend, it regains its own time as logged time catches up.
+
+`grant_before_restore` in the ledger says that a restore may have lost grants, and names the highest known one. A store whose state is new,
+or has a copy, then continues above `sequence_bound`, so that its sequence numbers differ from the lost ones.
+
+An offer that the backup lacks is counted, but stays out of the catalogue until it is added again. Beyond 100 such offers
+per store or 2,000 per chain, uploads are `too_early` until then.

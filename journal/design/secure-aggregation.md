@@ -190,3 +190,61 @@ the same design around the planner, and differs in that the planner does not kno
 
 Cohorts therefore have one member. Such a row keeps its store and slot, so the lottery check of `estimation/trust.py` applies
 to it. Pooled rows, which skip that check, arise only before a segment's first estimate and in the release's data.
+
+## The protocol in full
+
+1. The store adds 1% of the noise variance, and a mask modulo 2³², which is SHAKE-256 of a fresh 256-bit seed. The
+   *envelope* seals the seed to the aggregator with HPKE (X25519, HKDF-SHA256, AES-128-GCM), bound to the *terms*: store
+   ID, sequence number, offers and costs.
+2. It uploads as in protocol.md. The coordinator logs the increment, holds the request for up to 4 s, and
+   then answers `pending` (status 202). The store repeats the upload until it is acknowledged.
+3. The leader closes cohorts through the log, as a numbered *batch*. A cohort has one segment, and costs within a factor
+   of 2.
+4. The leader sums each cohort by offer, adds the noise of its lowest costs, which SHAKE-256 derives from `memo_key` and the
+   members' digests, and encrypts the sums as the *memo* (AES-GCM,
+   bound to the batch number and the previous memo). It sends terms, envelopes and memo to `POST /v2/cohorts`.
+5. The aggregator sums the masks, adds its own noise, and commits the reply with the memo, so that every request for that
+   number gets the same bytes. If an envelope does not open or its seed was used, it stores nothing and names those members.
+6. The leader subtracts and logs the result, which acknowledges the members. A used member is acknowledged without being
+   added again, and one that does not open is refused.
+
+Batches are merged in order, each once. If a cohort is due and none has been merged for 15 s, a follower takes these steps too,
+for ten minutes or until the leader is faster. After a restore, the coordinator reads those that its backup lacked from
+`POST /v2/cohorts/range`, and recovers the same noised sums from their memos. A resend is then only charged
+if the replay has added it, and refused as `conflict` otherwise.
+
+After every 400,000 offer entries, a memo is a *checkpoint*: it also holds the totals so far. The aggregator deletes the
+batches before the last checkpoint but one, and refuses each store's sequence numbers up to the highest deleted one. An
+older backup gets exact totals from that checkpoint, and evidence rows from the later batches. The aggregator also keeps
+each store's deleted sequence numbers, which tell the coordinator which resends the checkpoint includes.
+
+One outcome changes one count and one sum of one cohort by at most 1. The guarantee is computational.
+
+| Adversary, with any stores | Sees | Why the cost is at most the increment's |
+|---|---|---|
+| Coordinator | Masked values, and noised sums of masks | Masked values are pseudorandom. A seed enters one sum, with the aggregator's noise, and changed terms do not open |
+| Aggregator | Seeds, terms, encrypted memos, and views | It sees no masked value. Everything that it can read derives from sums with the coordinator's noise, which is pseudorandom, and the same in every batch and epoch |
+
+Anyone can seal an envelope under any store ID, which is no stronger than a colluding store. Each server sees the other's
+response time. The aggregator therefore takes its noise from blocks of 20,480 draws made in advance,
+and the coordinator's takes the same operations for every value. It is within 2⁻¹²⁰ of the exact distribution.
+
+- While the aggregator is down, masked increments wait and their stores seal no others. Decisions go on.
+  `fedbandit status` and `fedbandit_pending_age_seconds` show it, or after a restore `fedbandit_replaying_batches`.
+- A sum that honest noise reaches with a probability below 1e-12 is *out of range*. Its cohort's members are
+  refused as `malformed`, their budget stays spent, and `fedbandit status` counts the cohort.
+- The aggregator can corrupt or withhold results, so P1 assumes that it follows the protocol. Privacy does not.
+  Only an increment that a coordinator before 0.3 has put into a batch can get a second draw of the coordinator's noise after a restore.
+- Neither server pads its running time, and ε does not cover the wait for a new block of draws. The
+  audit detects nothing from it at 1,024 draws.
+- Rolling back the aggregator's record of used seeds would give the coordinator a second draw. The aggregator therefore has
+  no backup, restore, forced start or key rotation. Replace a lost disk as in replication.md.
+- If a majority of its disks is rolled back, the aggregator loses batches, and masked uploads stop until the chain
+  replaces it. The pending increments are then refused. A restore of the coordinator refuses the
+  resends of lost batches, and `fedbandit status` counts them. It can acknowledge one if 0.2 has deleted later increments
+  of that store, or if it was granted before a restore by 0.1 or 0.2. Below a store's 15 highest ranges of deleted sequence numbers, it also refuses counted ones.
+- The aggregator keeps the batches of 0.1, and all batches once over 50,000 pairs of segment and offer have masked totals.
+- `memo_key` in the coordinator's `replica.toml` is in no backup. Keep a copy of the deployment directory: without it, the chain
+  must replace the aggregator.
+- One batch is in flight, with at most 2,000 increments and 20,000 offer entries. A replica holds at most 6,000 requests,
+  and answers further ones with `pending` at once.

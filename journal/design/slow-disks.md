@@ -109,3 +109,37 @@ the target of 400 by far. Its logs show fsyncs of 0.7 to 1.7 s, and in two clust
 up to 8.6 s. Its generators were saturated by hedges, and started stores up to 10 s late. Which of these causes the collapse was not found. The run at 15
 shows that the heartbeat is no regression. Its generators lagged by 3 s, and the totals were not checked. Of the totals at 14, two matched. The third cluster
 had merged 54,998 increments and acknowledged 54,997, and `check` compares totals only when all 55,000 are merged.
+
+## Timeouts and rounds as built
+
+Followers probe the leader's etcd, and start an election after half of `election_timeout_s` without an answer. etcd's own
+timer is four times that setting, because a slow fsync delays its heartbeats. A leader whose fsyncs take twice a
+follower's plus 50 ms transfers the leadership.
+
+| What hangs | Timeout | Result |
+|---|---|---|
+| The leader's core process | 10 s, or 20 × `election_timeout_s` if longer | An election |
+| An etcd member that names a leader, but applies nothing and receives no database | 20 s, doubling | It restarts |
+| A disk operation of a stopped member | 4 × `request_timeout_s` | The others start as if it were missing |
+| An ingress worker | 20 s | It is replaced |
+| The reader of standard error | 0.1 s | Up to 10,000 lines wait, and later ones are dropped |
+
+Every 20 ms, each replica sends its commands to the leader, which joins them into one write. On slow disks, one write is
+open at a time. A replica that does not see its record in time writes it itself, and the state machine ignores the copy.
+
+## Failover on separate machines, for 0.2.0
+
+`python -m benchmarks.storm.remote` at 500 increments/s, with three replicas on virtual machines of 2 to 8 vCPUs. Stores have an 80 ms
+round trip, 0.2% packet loss and 2% lost replies. Ranges cover three runs.
+
+| Fault | Figure | One site | Three sites, 80 ms apart |
+|---|---|---|---|
+| The leader silently loses power | seconds without acknowledgements | 0.4 | 0.5-0.9 |
+| All lose power, and are off for 1.1 s | the same | 3.4-3.8 | 5.7-6.5 |
+| One is destroyed, and a minute later another restarts | the same | 2.9-8.7 | 4.1-5.7 |
+| The leader's fsync takes 400 ms longer | p50 after 5 s (before), s | 0.40-0.48 (0.38-0.40) | 0.93-1.02 (0.87-1.01) |
+| Every fsync takes 600 ms longer, for a minute | acknowledged per second | 418-421 (two runs) | 400-436 |
+
+The last row is near the limit: with 14 instead of 15 disk operations a second, the rate was 217-281, and 4 of 165,000 stores
+gave up after 120 s. The last three rows' figures for three sites predate etcd's heartbeat of 200 ms.
+`python -m benchmarks.replicated_log` measures the log alone.

@@ -77,3 +77,58 @@ entries beyond a commit index that etcd never fsyncs.
   the new term and of the new leader in two steps, and the second cancelled the barrier; each retry moved the leadership
   again. On loopback the steps coincide. The barrier is now retried without another transfer;
   `tests/replication/test_slow_links.py` fails without that.
+
+## The rules in full
+
+An old disk looks like a lagging one, and the two can form a quorum that lacks committed records. So no member starts
+on the evidence of its own disk (`supervisor/start_rules.py`).
+
+- **A quorum is running.** The others commit a write in a new term, which the member stores before it starts. An empty,
+  damaged or removed member joins as a learner instead.
+- **No quorum.** One supervisor stops every member, compares their write-ahead logs, and starts a bare majority with the
+  best logs. If one is missing, the others first skip every term that it can be in. A readable log always counts: if its
+  member is slow, fails to start or has no vote, its last entries are copied to those that start. Failed attempts rotate
+  the members. If too few are intact and current, one intact member takes the best log, verifies its database, and copies both
+  to the others.
+- **One of three stays down.** The leader fences it: it removes the member from Raft, so both others hold every later
+  commit. They can start without it, and either can rebuild the other's log once it is back.
+- **Replacement.** Damage, or two failures of etcd or the disk within a minute, make a member copy the log. It keeps its own in
+  `etcd.replaced` until the copy is verified, and a forced start reads the newer of the two. After a failed copy, the
+  leadership moves, so that the next one has another source. A copy of another replica's disk is replaced too.
+- **One copy at a time.** etcd permits one learner. One that keeps another replica waiting is removed: after `grace_period_s`
+  if it is stopped, and otherwise after 60 s, doubling. With four voters, a lost one stays a member at port 0 until the fifth
+  has joined, so that the quorum does not shrink.
+- **Fewer than five voters of five,** as while the cluster grows. Two members with an earlier membership can form a quorum,
+  so they first receive the best log. With three voters, a start needs all three logs.
+- **Epochs.** Empty disks never start a log; only `init`, the growth of a single replica, a restore or a forced start does. A replica of a lower epoch moves
+  its log to `superseded-*`. A restored epoch begins only on the restored replica and the first other one in its `members`
+  (the first two, of five), so that an old disk cannot begin it twice. The rest copy the log.
+- **A single replica** stores its last position outside SQLite too, and refuses to start with a shorter log. A forced start
+  then makes the stores resend.
+
+`make model-check` runs Spin on `models/`, with one disk that is damaged or rolled back to any earlier state. The rules hold
+for 3 replicas and 4 terms, 5 and 2, a fence and promotion with 2 terms, a fourth voter with 2 terms, a forced start, and every
+kind of copy of a database. Each of 33 weaker variants must produce a counterexample. `python -m tests.replication.stress` injects such faults into real processes.
+
+## Why each blocked state is ambiguous
+
+`fedbandit status` gives the reason and the remedy. These states are ambiguous, so they wait for a replica or a forced start:
+
+| State | Why |
+|---|---|
+| Two of three run, and the third is not fenced or one disk predates the fence | The missing replica may hold commits that a restarted disk has lost. |
+| One of the two that fenced the third is missing, or moved to a new address | The other's disk may be an old copy. |
+| Too few disks have a log | A quorum of empty disks could lose records. |
+| A replica that must begin a restored epoch is missing | It may have begun that epoch already. Replace it, or list the available replicas first in `members` and restore again. |
+| A replica that must begin a restored epoch crashed before it wrote its log, and another has written one | It looks like a replica that lost its log. The epoch has no commit yet: stop all replicas, and repeat the restore or forced start on the same host. |
+| The best log is on a damaged or replaced member, and its entries cannot be copied | The others may lack commits. |
+| The only two voters have different entries, and neither finds damage on its disk | Either may be right. |
+
+The first two rows block even if every disk is intact, because the running replicas cannot tell these histories apart:
+
+| A and B run, and C is missing | Harmless history | History in which a start loses commits |
+|---|---|---|
+| C is not fenced | C dies, and B restarts. | A is cut off. B and C elect a leader and commit. C dies, and B restarts with its disk from before that election. |
+| B and C had fenced A | C dies, and B restarts. | B and C commit more. C dies, and B restarts with an older disk. |
+
+So after one of three has failed, wait for the fence before you restart another. Five replicas start with any four.

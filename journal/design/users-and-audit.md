@@ -90,3 +90,16 @@ With 120,000 stores, 256 segments and 2,000 offers, one replica and its client o
    or a token in one step.
 2. An editor can displace old entries with 25,000 changes. Shipping entries to a file beside `settings.backup` would keep
    them without growing the state.
+
+## Sessions and retention as built
+
+A session lasts 12 hours, until sign-out, or until a restore. It works at every replica under one host name, as behind a
+load balancer. Without a quorum, a sign-in gives an hour of reading at that replica.
+Each replica allows an address five failed sign-ins a minute for one name, and 50 in all. Behind a load balancer, all
+users share one address.
+
+| Retention | Limit |
+|---|---|
+| Entries | the newest 25,000, at any age. Export them to keep more |
+| Values of one change | the first 1,000 stores, and 1 MiB, which is about 10,000 added or retired offers. `omitted_count` counts the rest, which `--id` does not find |
+| Values beyond an entry's first 512 bytes | the newest 16 MiB, which is about 40 flyers that each replace 2,000 offers |

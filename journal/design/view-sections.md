@@ -55,3 +55,21 @@ A view is three shared sections, addressed by their hashes, and a personal part 
 - The model is not sent in parts. One that exceeds what a connection carries never arrives; recalls still do.
 - Stores of 0.3.0 get whole catalogues, at most 500 at a time per replica. Slow links can still leave those replies in the workers' memory.
 - Replicas with different versions of zlib can restart each other's parts.
+
+## When each section is sent
+
+`known` states the tags of what a store holds, and the formats that it decodes. A reply carries only what it lacks.
+
+| Section | Content | Sent |
+|---|---|---|
+| Offer state | The offers that may be served, with their dates and a hash of their tags, store IDs and local dates. It applies to any catalogue that the store has | Alone and first, if the patch exceeds 600 bytes for a held download, or 8 kB otherwise |
+| Patch | Rebuilds the catalogue from the store's, or from nothing if the replica has not retained that | In parts of 32 kB, which a lost connection does not repeat. Each lost reply halves them, down to 1 kB |
+| Profile | The store's time zone and tags, by which it filters the catalogue | In the first reply after a change, which ends its held download |
+| Quotas | The store's part of the tranches after `known.quota_cursor` | With a complete view, to a download that names the store's holder. Any other reply says `lacks_quotas` |
+| Model | The segment's estimates, whole | With the last part if both fit, otherwise after it. A store that cannot decode it gets only its format number |
+
+A view that lacks a section only withholds offers. The store accepts a view, and an acknowledgement, once it has all.
+
+Each view has a *witness*: its version, the number of operator changes and the store's merged increments, signed with a key
+that stores do not have. A store returns its newest. If that shows more than the log has, every replica refuses all stores
+until a forced start or a restore. A wrong signature is ignored.
