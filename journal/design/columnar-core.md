@@ -33,6 +33,9 @@ The floors are computed, not measured. The fifth row is the difference between t
 | The leader's etcd | 10.4 to 11.4 µs | 4.6 to 4.9 µs |
 | Longest time without an acknowledgement on one replica | 1.1 to 1.5 s | 0.18 to 0.53 s |
 
+The time per exchange depends on the rate, because a round has a fixed cost. In single runs on four cores of an overloaded host, the leader took 27 µs at
+20,000 a second, and 155 µs in a `benchmarks.storm` of first contacts at 1,300 a second. A first contact also updates the settings' copy and the estimator's table.
+
 Each change by itself, in CPU time on a loaded host:
 
 | Change | Before | After |
@@ -105,7 +108,7 @@ What grows was not isolated.
 
 ## What is left
 
-1. At 50,000 a second the leader is 70% busy. The limit there is probably the length of a round with 2,400 open requests per replica.
+1. At 50,000 a second the leader is 70% busy. The limit there is probably the length of a round with 2,400 open requests per replica. The product now allows more, which was not measured.
 2. In such a burst, a snapshot copies 81 MB at once. With an eviction and etcd's own work, the gap still reaches 0.2 to 0.5 s.
 3. Masked uploads, claims of quotas, a restored store's first 32 reservations, and a store with an abandoned grant take the earlier path.
 4. Evictions and totals are still a fifth of the leader. Moving them to the estimator would take the evidence table out of the replicated state.
