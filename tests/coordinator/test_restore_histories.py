@@ -63,6 +63,7 @@ def draw_change(source):
             changes.SetCampaign(START_S, START_S + source.randint(1, 10**6)),
             changes.SetLevelLifts((1.0, float(source.randint(1, 9)))),
             changes.SetHoldout((store_id,), source.choice([(), (offer_id,)]), HoldoutDesign(1.0, True, token_hash)),
+            changes.SetHoldout(source.choice([(), (store_id,)])),
             changes.SetAdminToken(token_hash),
             changes.AddUser(source.choice("xy"), "editor", token_hash),
             changes.RemoveUser(source.choice("xy")),
