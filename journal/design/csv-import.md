@@ -72,9 +72,9 @@ In a workbook:
 | Input | Read as |
 |---|---|
 | Several sheets | the only visible one with the columns, or the one of `--sheet NAME`. Hidden rows count |
-| A number or a date | its stored value, without options. Text cells are read as in CSV |
+| A number or a date | its stored value, with the unit that its format displays, and without options. Text cells are read as in CSV |
 | A number as an ID or text | as displayed with the format General, `000` or `0.00`, so leading zeros stay. Refused with another format, or above 15 digits |
 | A date outside `start` and `end` | refused, because the spreadsheet converted it |
 | A formula | its saved result; refused without one |
-| Cells merged downwards | the same value in each row |
+| Cells merged downwards | the same value in each row. Merged into a known column to the right, they are refused |
 | Over 32 MiB or 100 times its size when unpacked, or about 350,000 cells in all sheets | refused before it is parsed |
