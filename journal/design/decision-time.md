@@ -28,8 +28,26 @@ learner's refresh after a view, which gives the maximum of 1.8 ms. A caller that
 Python code also waits for the GIL: with one upload a second, 600 times a real store's limit, that puts p99.9 from the
 wake-up at 1.4 ms.
 
+## 10,000 offers
+
+While a store explores, most decisions change the leader, and each change made three passes over all offers. The indexes are now also kept in blocks of the
+square root of their number, padded to equal sizes so that a refresh's time shows no column. A decision plus outcome went from 320-490 µs to 23-47 µs on
+a loaded core, and is unchanged with 60 offers.
+
+## Against 0.3.0
+
+With 60 offers, in processes that share one core, a decision plus outcome takes 8.8 to 10.6 µs against 0.3.0's 6.6 to 8.0: **about 35% more.** The profile has no
+hot spot. The event journal adds two objects and a reading of the clock, and the daily totals, match levels and caps add a call or a test each. It was left alone.
+
 ## Through the agent
 
-The 0.6 ms of a call is the standard library's HTTP client and server, and two cold wake-ups. The agent uses them so that
-a store imports none of the coordinator's server code. It is far below what a checkout can notice, so it was
-left alone.
+The target is 250 µs. `http.client` sent a request's head and body separately, and both ends parsed headers with the `email` package. A terminal now writes
+once, and both ends recognize the usual heads with regular expressions. Every other head still goes to the standard library, which a fuzz test compares with them.
+
+| Three runs each, in turn, at 1,000 checkouts a second | p50 µs | p99 µs |
+|---|---|---|
+| `bf9e9830` | 593, 636, 632 | 1,167, 1,321, 1,049 |
+| `4739d7ba` | 324, 336, 335 | 869, 592, 725 |
+
+**The target is missed.** A bare round trip between two Python processes takes 60 to 100 µs after such a sleep, and the decision itself 45 µs on cold caches. The rest is spread over
+about thirty calls. A parser in C, such as `httptools`, would be one more compiled dependency of each store, and was not tried.

@@ -129,3 +129,5 @@ Before that last correction, both changes gave these ratios of mean regret: `lau
 and before to 0.44. The search of `benchmarks.faulty_stores` was not repeated.
 
 Runs of two offers, which would separate the level from the spread, lost 5% ± 2%: the busy stores are used up by then.
+
+On eight unused seeds, `launch:20-27`, regret over 0.3.0's `centralized` is 1.32 ± 0.03 at `ce66bd6e`, and was 1.46 ± 0.06 at `7c431c2d`. That includes the learner's other changes between them.
