@@ -76,9 +76,10 @@ weighted sample of the stores, as the benchmark did by a patch that still kept e
 |---|---|---|
 | Tables only for the sample: changing the active offers | 7.3 s | Not among the profile's first 50 entries |
 | The contexts' best values in a kernel, per set of offers or phase | 16 s | About 1 s |
-| Estimates at 6% of the evidence's latency once that exceeds an hour, and only a new date in between | Every 30 to 60 minutes | Every 2 to 3 hours with a 4-day delay. Regret changed by 0.92 to 1.00 in four runs |
+| Estimates at 6% of the evidence's latency once that exceeds an hour, and only a new date in between | Every 30 to 60 minutes | Every 2 to 3 hours with a 4-day delay |
 
-Applying the last rule from the start raised the simulated launch's loss from 2.6% to 3.2%, so it also scales with the newest offer's age.
+Applying the last rule from the start raised the simulated launch's loss from 2.6% to 3.2%, so it also scales with the newest offer's age. It changed
+regret by 0.92 to 1.00 on four campaigns, but by 1.07 and 1.29 on two late random chains. So it applies only above 10,000 segments times offers.
 
 On that campaign with a 4-day delay, `federated` took 24 CPU-minutes and `local-only` 5, with 109 stores and a sampling error of about 1% of the
 loss. The estimator is now 62% of `federated`, a third of it the fit of cycles, and it runs on one thread. Worker processes for the
