@@ -67,3 +67,18 @@ are held only while over a quarter of the last two blocks of decisions have none
 | Held downloads | The coordinator chooses when one ends, so the next step waits for the snapshot schedule |
 | Crashes | Shared decisions are saved in whole snapshots, on a fixed schedule. Outcomes are also appended on a fixed grid, by a thread that no request waits for. A decision that only that thread has saved is private after the restart |
 | Running time | Noise is drawn in advance, in blocks. Background steps make the same calls for all outcomes, and are padded to multiples of at least 50 ms, or 100 ms after a view |
+
+## Seals and terminals
+
+A redemption enters an increment only if the agent has it at the seal, so the agent seals 10 s late. It does not seal while
+a terminal has been silent for 5 s, nor for 60 s after that terminal returns or the agent restarts with unsealed decisions.
+It stops waiting 30 minutes after the last of them became silent, and at most 60 after the first. They are then missing
+(`missing-terminals.txt`), and the seal is later by the longest outcome window, at most 2 days. If one has still not returned, that increment
+is discarded at no cost in budget, because it may lack redemptions. Later increments take the terminal to be switched off.
+A terminal without `state_path` never returns, because each start has a new ID. So give each one a `state_path`, or close it before it ends.
+Those 60 minutes count the agent's running time across restarts, in `seal-hold.txt`, so an agent that restarts often still seals.
+A terminal that was closed is not awaited, even if it has a backlog.
+`terminals.txt` in the state directory lists the others.
+
+These times are fixed, because the time of a seal must depend on no outcome. For the same reason, a terminal's refreshes and
+its departure never wait for its reports. Reports that arrive later reach only the store's own learner.

@@ -31,3 +31,11 @@ coupon beside the usual companions; the learner does not model competition.
 
 The full distribution could depend on the client's, but `pip install git+URL` would then need a package index. Both are
 therefore built from one tree. An installation has 273 MB instead of 549 MB; OpenDP is 152 MB of it and NumPy 73 MB.
+
+## Receipts and retention as built
+
+Only a receipt's first coupon can enter an increment, so ε is unchanged. The others then follow the view instead of the store's outcomes, because they compete with it.
+
+A decision takes an outcome until 35 days after the longest window that the catalogue has had since, and a terminal's offline decision
+for 180 more. Above 3,000,000 decisions (8 bytes each) that time shrinks towards the current longest window, and above 40,000,000 the oldest are dropped.
+An offline code that the store does not hold gets `RECORDED`, because its terminal may still report the decision.

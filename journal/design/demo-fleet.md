@@ -176,3 +176,14 @@ whole day. The full day has not been run with 12,000 processes.
 | `61c02b1` | 25 to 1,080 s | 29.6 | 27.6 | 18.3 | 181.7 | 1,374 | 1,161 |
 
 Both audits passed. In the first run, the offline stores had no view to plan from. The outages differ, so the two regrets do not compare the learners.
+
+## Eleven machines, before 0.2.0
+
+One run at commit `61c02b1` used `--stores 12000 --replicas 3 --real-time --duration 3600 --machines 10 --outage 0.7 30`, on 11 machines of 8 cores:
+
+| | Result |
+|---|---|
+| Regret per store | 29.6. Ten simulated seeds give 26.5 to 31.0 (median 27.6), `centralized` 18.3 and `local-only` 181.7 |
+| Load | 29,985 decisions/s in 103 GiB |
+| Audit | Passed, with 10,706 increments merged and 1,161 uploads in flight at the leader's death |
+| Backlog | 1,374 of the 4,000 reconnecting stores |

@@ -52,3 +52,12 @@ do not run the journal. `test_non_interference.py` compares whole transcripts ac
 ## Open
 
 The overflow file now matters only for seals and replies during a wait for the disk, and for stores without workers. It could go, with the early snapshots before a long padding.
+
+## Commit intervals as built
+
+`store.sqlite3` has a checksum on each record. Seals and replies are fsynced. A thread that waits for no other appends
+decisions and outcomes to `store.sqlite3-events-*` every 0.25 s, and the next start replays them. So a crash loses the last 0.25 s,
+plus any time for which that thread waited for a core, the GIL or a blocked `write`. A power cut also loses what the system had
+not flushed, at most the last 30 s. The database gets a commit every 10 s, or every second with a decision log, at over 256
+checkouts a second, or while that thread fails. While a commit waits for the disk, its rows go to `store.sqlite3-overflow`, and
+a second connection polls for recalls.

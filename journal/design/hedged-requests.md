@@ -55,3 +55,8 @@ A TLS handshake gets 0.5 s, and a name's resolution 1 s.
 With `Prefer: heartbeats`, a request that waits for a working core gets a heartbeat after 0.1 s and then every 0.5 s, which postpones that.
 Each of up to three calls of `request_sync()` adds one more connection to a request without progress for 1 s.
 After two replies from another URL a store returns to its first, and after four and then eight if that fails.
+
+## A store's timeouts
+
+A request times out after 1 to 30 s without progress. The next replica follows after a jittered backoff of 50 ms to 4 s, or
+up to 90 s in a long outage. A pending increment is kept until it is acknowledged or finally refused.

@@ -44,3 +44,26 @@ same fault, and got a storage thread. With one row per report it writes 8.8 kB f
 Retention follows the longest window, and the cap of 3,000,000 entries now applies only to closed windows. At 2.5 checkouts
 a second that cap was 14 days. A deadline per request would not have stopped 512 reconnecting slow peers, so a full agent
 evicts a connection that has completed no request.
+
+## Each disk fault as handled
+
+| Fault | The store | Recovery |
+|---|---|---|
+| Full or read-only disk, or no response from it for 15 s | Decides from the saved view, obeys recalls, uploads nothing. On a full disk, the preallocated `recalls.backup` keeps them across a restart | Automatic |
+| File deleted, replaced or overwritten | The same | Restart |
+| An `-events` file deleted or unreadable | A crash loses what followed the last commit, up to 10 s | Restart |
+| `-wal` or `-shm` file deleted | Saves its commits again with the next write | Automatic. If the store ends first, its next start recovers the log from the hard link `store.sqlite3.link`, provided that `store.sqlite3` is unchanged. On a read-only disk, the state then counts as unreadable |
+| File damaged, too new, or unreadable for 1.3 s at the start | Decides from new views, saves only their recalls, uploads nothing | Repair the disk and restart. If the error stays: stop, move `store.sqlite3*` away, and start with the link up. Keep `recalls.backup` and `charges.backup`, so that the store obeys its recalls and goes on sharing |
+
+`blocklist.txt` in the state directory lists offer IDs, one per line, and applies within a second. If it is not UTF-8,
+  non-ASCII IDs are withheld too. If it is unreadable or a dangling link, or a read blocks for 5 s, all offers are.
+
+## A terminal's faults as handled
+
+| Event | Behaviour |
+|---|---|
+| A checkout times out | The terminal decides alone and withdraws the checkout. The agent forgets its own decision, and logs a `withdrawal` |
+| The view or the active offers change | The checkout waits, within `timeout_s`, until the new ranking is fetched and saved. While it is unsaved, decisions obey it but report the saved `view_version`, so that a restart cannot lower the version |
+| The agent has an older view | The terminal decides alone until the agent has caught up, and still obeys the agent's recalls and blocklist, and delivers its reports. For a new chain, delete `state_path` |
+| A restart without the agent | The ranking's age includes the downtime that the wall clock shows, also after a later correction. While that clock is behind, offers with an end or a `max_view_age_s` are withheld |
+| A backlog on a slow link | Batches shrink to about a second each. Refreshes and checkouts use other connections |
