@@ -135,3 +135,8 @@ def test_copy_from_a_suspended_epoch_counts_only_as_the_one_that_it_replaced(fir
     else:
         with pytest.raises(InputError, match="only 0 of 1 replicas"):
             check_new_change(chain.state, resumption)
+
+
+def test_forfeit_is_refused_without_a_restore():
+    with pytest.raises(InputError, match="never been restored"):
+        check_new_change(Chain().state, changes.ResumeGrants(1, forfeits_caps=True))

@@ -37,11 +37,11 @@ IDLE_DURATION_REAL_S = 300.0
 BURST_LEASE_COUNT = 8
 """A burst is enough checkouts between two renewals to use up so many leases."""
 RETENTION_S = 30 * DAY_S
-"""Of the quota of an offer that has left the catalogue, or has lost its caps."""
+"""Of a quota that no view lists under the same offer number. The coordinator forgets its grant later than that."""
 
 _COUNT_NAMES = ("prints", "redemptions", "reserve", "private_limit", "shared_limit", "planned_count")
 _ROW = np.dtype(
-    [*((name, "<i8") for name in _COUNT_NAMES), ("percent", "u1")]
+    [*((name, "<i8") for name in _COUNT_NAMES), ("percent", "u1"), ("number", "<u8")]
     + [(name, "<f8") for name in ("first_s", "start_s", "end_s", "listed_s")]
 )
 """`reserve` is the part of `prints` that only shared decisions use. Times are campaign times."""
@@ -78,6 +78,7 @@ class QuotaBalances:
         self.may_unblock_many = False
         self._min_lease_size = self._burst_checkout_count = 0
         self._view_catalogue: Catalogue | None = None
+        self._listed_indexes: list[int] = []
         self._pending: NDArray[Any] | None = None
         """The rows of the record that awaits its commit."""
         self._has_changes, self._is_closed = record is not None, False
@@ -153,11 +154,15 @@ class QuotaBalances:
     def accept_view(self, catalogue: Catalogue, grant: QuotaGrant | None, campaign_s: float) -> None:
         """`grant` must answer a request with the present `holder_id` and `cursor`."""
         if grant is None and catalogue is self._view_catalogue:
+            self._rows["listed_s"][self._listed_indexes] = campaign_s
             return
-        # Retention starts when an offer leaves the catalogue, however long ago that last changed.
-        self._rows["listed_s"][[offer_id in self.capped_offers for offer_id in self._offer_ids]] = campaign_s
         self._view_catalogue = catalogue
         offers = {offer.number: offer for offer in catalogue.offers if offer.has_cap}
+        # An offer that returns from the archive has a new number and a new budget, which the old quota would exceed.
+        numbered_ids = zip(self._rows["number"].tolist(), self._offer_ids, strict=True)
+        is_listed = np.array([key in offers and offers[key].offer_id == each for key, each in numbered_ids], bool)
+        if not (is_kept := is_listed | (self._rows["listed_s"] > campaign_s - RETENTION_S)).all():
+            self._keep_rows(is_kept)
         if offers and self._new_holder_id is None:
             self._new_holder_id, self._has_changes = secrets.token_bytes(HOLDER_ID_BYTES), True
         if grant is not None and (self.holder_id is None or grant.cursor <= self.cursor):
@@ -168,7 +173,8 @@ class QuotaBalances:
         self._add_rows([offer_id for offer_id, *_ in tranches], campaign_s)
         rows, indexes = self._rows, {offer_id: index for index, offer_id in enumerate(self._offer_ids)}
         listed = [offer for offer in offers.values() if offer.offer_id in indexes]
-        listed_indexes = [indexes[offer.offer_id] for offer in listed]
+        listed_indexes = self._listed_indexes = [indexes[offer.offer_id] for offer in listed]
+        rows["number"][listed_indexes] = [offer.number for offer in listed]
         starts_s, ends_s = np.array([catalogue.get_cap_period(offer) for offer in listed]).reshape(-1, 2).T
         rows["start_s"][listed_indexes] = np.maximum(starts_s, rows["first_s"][listed_indexes])
         rows["end_s"][listed_indexes], rows["listed_s"][listed_indexes] = ends_s, campaign_s
@@ -184,8 +190,6 @@ class QuotaBalances:
                 percents[indexes[offer_id]] = percent
             rows["reserve"] += (shares * prints).astype(np.int64) - (shares * old_prints).astype(np.int64)
             self.cursor, self._has_changes = grant.cursor, True
-        if not (is_kept := rows["listed_s"] > campaign_s - RETENTION_S).all():
-            self._keep_rows(is_kept)
 
     def forfeit_quotas(self) -> None:
         """Call it when another state of this store may have used them."""
@@ -271,7 +275,7 @@ class QuotaBalances:
             counts.update(new_counts)
 
     def _keep_rows(self, is_kept: NDArray[np.bool_]) -> None:
-        self._rows, self._pending, self._has_changes = self._rows[is_kept], None, True
+        self._rows, self._pending, self._has_changes, self._listed_indexes = self._rows[is_kept], None, True, []
         self._offer_ids = [each for each, keeps in zip(self._offer_ids, is_kept.tolist(), strict=True) if keeps]
         self._private_left, self._shared_left, self._planned_counts = (
             {offer_id: counts[offer_id] for offer_id in self._offer_ids}

@@ -50,6 +50,8 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
         _check_catalogue_size(state, change)
     elif isinstance(change, changes.ResumeGrants) and not change.forfeits_caps:
         _check_surviving_copies(state)
+    elif isinstance(change, changes.ResumeGrants) and state.recovery is None:
+        raise InputError("the chain has never been restored, so no grant is lost, and --forfeit would waste every cap")
     elif isinstance(change, changes.AddUser | changes.RemoveUser):
         check_user_change(state, change)
     elif isinstance(change, changes.UpsertStores) and change.profiles:
