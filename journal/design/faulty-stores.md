@@ -189,6 +189,8 @@ the rows, so the limit stays. In closed loop, with one run each on chain 7012, w
 
 The last row looks best, but probably misses the bound of 1.15, and it has not been measured on similar-stores.
 
+The limit has since been removed: see [niches-and-wrong-estimates.md](niches-and-wrong-estimates.md).
+
 ## What remains
 
 - The miss on similar-stores. The known remedies cost honest chains 10% to 19%.
