@@ -80,6 +80,8 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Hedged requests](design/hedged-requests.md)
 - [The storm benchmark, and the first bottleneck that it found](design/storm-benchmark.md)
 - [Storm throughput](design/storm-throughput.md)
+- [Where the time goes in a storm and in a recall of 120,000 stores](design/storm-time.md)
+- [Heartbeats for queued requests, and admission by the TLS thread's lag](design/queue-heartbeats.md)
 - [Fast restores and bounded state](design/restores.md)
 - [Fault testing](design/fault-testing.md)
 

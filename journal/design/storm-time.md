@@ -70,7 +70,7 @@ The first such run had a p99 of 2.9 s, with two causes. Links tried the dead rep
 ## The recall
 
 120,000 holds, a third of them on one gateway, from the operator's acknowledgement. The operator was 80 ms away too, so a notice can arrive with the acknowledgement. The command took 0.32 to 0.41 s before it,
-four round trips of which are that distance.
+mostly round trips.
 
 | | First | Half | 90% | p99 | All | Limit |
 |---|---|---|---|---|---|---|
@@ -98,5 +98,8 @@ four round trips of which are that distance.
 | A recall on one machine: 4.2 s, one of six | Half of the stores had it after 1.3 s, and the replicas' workers used 1.7 cores instead of 0.1. So a new model was probably ending holds, whose stores get the recall only with the core's paced reply | Send the notice to holds that wait in the worker's queue |
 | Uploads during a recall: 0.33 to 0.37 s | One machine, where the generator's cores are saturated too | Measure on separate machines |
 | An idle day with 2,000 offers: 1.09 MB | Models of 5 kB | Models as deltas |
+
+**Worse at low load.** A storm of 4,000 on 12 cores has 816 to 873 exchanges per core-second, against 0.3.0's 903 to 1,004, alternating. The workers take 761 to 777 µs instead of 604 to 706, and the estimator 87 to 114
+instead of 55 to 83. A worker's batch has only 20 requests there, so the fixed costs of blocks, the queue's timer and admission are the suspects. They were not isolated.
 
 Not measured: packet loss and lost replies with the new hedging rule, distributed privacy at this size, replicas in separate sites, and the recall of 0.3.0 at this size on these machines.
