@@ -10,6 +10,10 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Learner
 
+- [Where the time goes in the campaign of 12,000 stores](design/campaign-time.md)
+- [Campaigns with many short-lived offers](design/campaigns.md)
+- [Niches against faulty stores, and the remaining wrong estimates](design/niches-and-wrong-estimates.md)
+- [Pacing a store's quota](design/pacing.md)
 - [Late reports in the chain's estimator](design/chain-delays.md)
 - [A demand for late evidence](design/late-demand.md)
 - [The store's learner](design/store-learner.md)
@@ -60,6 +64,9 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Replication and serving
 
+- [Where the time goes in a storm and in a recall of 120,000 stores](design/storm-time.md)
+- [A columnar core, and its stalls](design/columnar-core.md)
+- [Heartbeats for queued requests, and admission by the TLS thread's lag](design/queue-heartbeats.md)
 - [Gateways](design/gateways.md)
 - [The lifecycle test](design/lifecycle-test.md)
 - [Rolling upgrades, and growth from one replica](design/rolling-upgrades.md)
@@ -87,6 +94,8 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Stores and operators
 
+- [Workbooks, settings forms and the pages of the stores](design/console-pages.md)
+- [Holdouts on the pages, and results over time](design/holdouts-and-trends.md)
 - [Recorded results](design/recorded-results.md)
 - [Budgets in force](design/budgets-in-force.md)
 - [A store's event journal](design/event-journal.md)
