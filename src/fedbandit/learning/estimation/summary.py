@@ -96,10 +96,11 @@ def summarize_rates(
     lower_error, upper_error = np.hypot(lower_error, jump_errors[0]), np.hypot(upper_error, jump_errors[1])
     # No row shows how the spent customers, who are the frequent visitors, differ from the others.
     selection_error = -constants.SELECTION_POWER * np.log(usable_share)
-    lower_error, upper_error = lower_error + selection_error, upper_error + selection_error
+    lower_error, upper_error = np.hypot(lower_error, selection_error), np.hypot(upper_error, selection_error)
     is_unreported = _find_unreported_offers(rows, weighted, fit, np.exp(np.minimum(shift, 0.0)))
     # A rate near 1 that is mostly extrapolated is the left tail of a curve that does not fit.
-    is_unreported |= ((rate > 0.5) & (lower_error > 1)).all(axis=0)
+    is_extrapolated = sum_by_index(rows.offers, rows.trust * (fit.row_shares - 0.5), len(times_s)) < 0
+    is_unreported |= is_extrapolated & ((rate > 0.5) & (lower_error > 1)).all(axis=0)
     return summary._replace(
         evidence_time_s=np.where(is_unreported, -np.inf, times_s),
         has_evidence=summary.has_evidence & ~is_unreported,
