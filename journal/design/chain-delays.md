@@ -82,3 +82,11 @@ the truth by the first change, and passed 0.8 by the second. The cube was chosen
 - The chain cannot know that stores were closed. A store could leave its closed days out of the wait that it reports.
 - `summarize_past_rates` returns the walks' mean over a span, without that span's cycle.
 - When caps arrive, availability could become a third state of the same Markov chain.
+
+## Intervals as built
+
+Rows that have waited for the whole outcome window anchor a rate, and two small panels always wait that long or
+longer. Until they answer, the rate is extrapolated, and its interval does not rely on that. The lower limit assumes no
+later redemptions. The upper one assumes that the oldest rows, of age a, have a share of at least (a / window)^1.3, and at least 10%.
+A needlessly long `outcome_window_s` therefore widens the intervals. They refer to the time of the newest row, and include a jump that
+the newest rows suggest, and an error from the customers who are already spent.

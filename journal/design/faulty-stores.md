@@ -200,3 +200,10 @@ The limit has since been removed: see [niches-and-wrong-estimates.md](niches-and
 - The search covers only the values of `FAULT_CHOICES`, so it proves no bound.
 - Before the first row with a slot, rows without one are limited only in their number. On fixed evidence from 4,000
   stores, one store moved a rate by under 1%, and 40 by up to 26%.
+
+## Which panels count
+
+The chain consists of the stores that have connected within seven days, so a pilot counts however many are enrolled.
+A panel is judged by the chain at the time of its rows' arrival, so a later rollout does not lower its weight. It needs two
+stores, or 4 to 7 in a large chain, and 5% of those that it asked. Rows that are resent after a rollout, or that
+`time correct` has moved, keep their weight if over 1% of the stores have such rows.

@@ -112,3 +112,14 @@ p99.9 was 0.56 ms and its maximum 2.3 ms; with 60 offers they were 0.97 and 5.2 
 An evolution strategy tuned 15 parameters of the rival and the delays on ten scenarios, for eight generations of 19, each on new
 seeds. The rest was tuned by hand on the scenarios and the replays. The tests' own seeds were run about twenty times along the
 way. Each failure led to a change that was judged on other seeds, and a few values were kept because the tests passed. So they are no longer an independent sample.
+
+## Tails and refreshes as built
+
+Two point masses (`point_masses`) stand for the posterior's tails, and move the index by their odds times H: that the offer is the
+store's best after all, and that its rate is about 0. So a busy store briefly tests even an offer that the view calls poor, and
+tests more once the view is 5 hours old, because local events often cut the link too. A valuable offer that is never redeemed gets
+about 2% of the decisions.
+
+A refresh follows 25% more checkouts. One is also due on the hour after 300 checkouts or none, or if the view has cycles, and otherwise after four hours.
+A new view causes one too. It runs on copies while checkouts go on, and blocks them only if the active offers have changed.
+Between refreshes a decision touches one offer's counters, and a CUSUM test drops a sold-out leader. Match levels multiply the index.
