@@ -20,7 +20,7 @@ def fit_single_runs(expected_count, total_variance):
     )
     structure = create_structure(OFFER_COUNT)
     for _ in range(3):
-        structure = fit_structure(structure, cells, may_be_faulty=True)
+        structure = fit_structure(structure, cells)
     return structure
 
 
