@@ -114,7 +114,10 @@ def test_small_redemption_cap_holds_with_late_redemptions():
 
 
 def test_small_batches_of_a_capped_offer_do_not_make_its_customers_rarer():
-    """Regret is summed over the contexts that are drawn, and the attainable value over all of them."""
+    """Regret is summed over the contexts that are drawn, and the attainable value over all of them.
+
+    One run's ratio has a standard deviation of 0.03.
+    """
     chain = replace(CHAIN, store_count=4, day_count=2, checkouts_per_day=(20_000.0, 30_000.0), cap_counts=(0, 0))
     workload = generate_retail_chain(chain, 0)
     workload = set_caps(workload, redemptions={int(compute_demand(workload)[1].argmax()): 750})
@@ -126,6 +129,10 @@ def test_small_batches_of_a_capped_offer_do_not_make_its_customers_rarer():
         learner.run_step = lambda step: (customers.append(step.customers), run_step(step))
         return learner
 
-    result = run_learner(workload, create_learner, SETTINGS)
-    expected = np.minimum(customers[0].streams["rate_sum"].sum(axis=0), workload.caps[1]) @ workload.offer_value
-    assert (result.best_value - result.regret).sum() == pytest.approx(expected, rel=0.03)
+    ratios = []
+    for seed in range(16):
+        result = run_learner(workload, create_learner, replace(SETTINGS, seed=seed))
+        expected = np.minimum(customers[0].streams["rate_sum"].sum(axis=0), workload.caps[1]) @ workload.offer_value
+        ratios.append((result.best_value - result.regret).sum() / expected)
+        customers.clear()
+    assert np.mean(ratios) == pytest.approx(1, abs=0.03)

@@ -80,6 +80,7 @@ def test_the_learners_processes_end_with_the_command(tmp_path, signal_number):
     """The output pipe closes once no process holds it."""
     save_workload(generate_workload("retail-119-days"), tmp_path / "chain.npz")
     command = [sys.executable, "-m", "fedbandit", "simulate", tmp_path / "chain.npz", "--learners", "federated"]
+    command = ["env", "--default-signal=INT", *command]  # A shell's background job inherits an ignored SIGINT.
     with subprocess.Popen(command, stdout=subprocess.PIPE, process_group=0) as process:
         try:
             children = Path(f"/proc/{process.pid}/task/{process.pid}/children")
