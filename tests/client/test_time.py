@@ -1,6 +1,8 @@
 """View age and offer dates under clock skew, clock jumps, restarts and reboots."""
 
 import copy
+import inspect
+import runpy
 import sys
 import time
 
@@ -76,7 +78,8 @@ def test_restarted_store_keeps_uploading_after_a_clock_jump(store, wall_error_s)
 def test_monotonic_time_includes_a_suspend(monkeypatch):
     read_clock, start_s = time.clock_gettime, Clock().get_monotonic_s()
     monkeypatch.setattr(time, "clock_gettime", lambda clock: read_clock(clock) + DAY_S * (clock == time.CLOCK_BOOTTIME))
-    assert Clock().get_monotonic_s() >= start_s + DAY_S
+    clock_type = runpy.run_path(inspect.getfile(Clock))["Clock"]  # The module binds `clock_gettime` on import.
+    assert clock_type().get_monotonic_s() >= start_s + DAY_S
 
 
 @pytest.mark.parametrize("is_offline", [False, True])

@@ -41,7 +41,7 @@ def check_checkout(
 ) -> Checkout:
     if customer_key is not None and not (isinstance(customer_key, str) and customer_key):
         raise InputError("customer_key must be a non-empty string or None")
-    if is_private not in (True, False):
+    if is_private not in (False, True):
         raise InputError(f"is_private must be True or False, not {is_private!r:.100}")
     offer_ids = None if eligible_offer_ids is None else _check_offer_ids(eligible_offer_ids)
     levels = None if match_levels is None else _check_match_levels(match_levels)
@@ -81,8 +81,8 @@ def _check_match_levels(match_levels: Mapping[str, int]) -> dict[str, int]:
 
 def _check_offer_ids(eligible_offer_ids: Collection[str]) -> Collection[str]:
     try:
-        if not isinstance(eligible_offer_ids, str | bytes):
-            is_set = isinstance(eligible_offer_ids, set | frozenset)
+        if not isinstance(eligible_offer_ids, (str, bytes)):
+            is_set = isinstance(eligible_offer_ids, (set, frozenset))
             offer_ids = eligible_offer_ids if is_set else dict.fromkeys(eligible_offer_ids)
             "".join(offer_ids)  # The fastest check that all are strings. A number would silently match no offer.
             return offer_ids
@@ -100,5 +100,5 @@ def check_offer_count(count: int) -> int:
 def check_outcome(decision_id: str | None, redeemed: bool) -> None:
     if decision_id is not None and not isinstance(decision_id, str):
         raise InputError(f"decision_id must be the string `decision.decision_id` or None, not {decision_id!r:.100}")
-    if redeemed not in (True, False):
+    if redeemed not in (False, True):
         raise InputError(f"redeemed must be True or False, not {redeemed!r:.100}")

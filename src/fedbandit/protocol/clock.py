@@ -1,5 +1,6 @@
 """Campaign time, which runs faster than real time in demos and tests."""
 
+import functools
 import sys
 import time
 from dataclasses import dataclass
@@ -7,12 +8,10 @@ from dataclasses import dataclass
 HOUR_S = 3_600.0
 DAY_S = 24 * HOUR_S
 
-
-def read_uptime_s() -> float:
-    """Return a monotonic real time. On Linux it continues during a suspend, unlike `time.monotonic`."""
-    if sys.platform == "linux":
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
-    return time.monotonic()
+read_uptime_s = (
+    functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME) if sys.platform == "linux" else time.monotonic
+)
+"""Returns a monotonic real time. On Linux it continues during a suspend, unlike `time.monotonic`."""
 
 
 @dataclass(frozen=True, slots=True)

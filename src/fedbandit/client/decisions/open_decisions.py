@@ -45,6 +45,7 @@ _END_SLACK_S = 1.0
 """Added to `Block.end_s`, so that most checkouts of a busy store need not update it."""
 _RECORDED = OutcomeResult.RECORDED  # Looking up an enum's member takes 2% of a decision.
 _DELAY_BIN_END_S = BIN_END_S[:-1].tolist()
+_pack_entry = ENTRY.pack
 
 
 class OpenDecisions:
@@ -102,11 +103,11 @@ class OpenDecisions:
         self._learner.add_checkout(offer_id, level)
         block.levels.append(level)
         if offer_id is None:
-            block.entries += ENTRY.pack(NO_OFFER_CODE, 0.0)
+            block.entries.extend(_pack_entry(NO_OFFER_CODE, 0.0))
             block.states.append(ABSENT)
             return None
         index = len(block.states)
-        block.entries += ENTRY.pack(self._offer_codes.codes[offer_id], now_s - block.start_s)
+        block.entries.extend(_pack_entry(self._offer_codes.codes[offer_id], now_s - block.start_s))
         block.states.append(PENDING)
         self.totals.add_print(offer_id, now_s + self.campaign_offset_s)
         return f"{block.prefix}-{index}"
