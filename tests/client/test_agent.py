@@ -141,6 +141,20 @@ def test_bad_request_changes_nothing(agent, path, body, headers, expected_status
     assert agent.call_api("/v2/status")[1]["decision_count"] == decision_count
 
 
+@pytest.mark.parametrize("connection_header", ["keep-alive", "close"], ids=["plain head", "standard parser"])
+@pytest.mark.parametrize(
+    ("hosts", "expected_status"), [(("localhost", "page.test"), 200), (("page.test", "localhost"), 403)]
+)
+def test_first_header_of_a_name_counts_in_any_case(agent, connection_header, hosts, expected_status):
+    with closing(http.client.HTTPConnection("127.0.0.1", agent.port, timeout=PROCESS_TIMEOUT_S)) as connection:
+        connection.putrequest("GET", "/v2/status", skip_host=True)
+        for name, value in [*zip(("HOST", "Host"), hosts, strict=True), ("Connection", connection_header)]:
+            connection.putheader(name, value)
+        connection.endheaders()
+        with connection.getresponse() as response:
+            assert response.status == expected_status
+
+
 def test_chunked_body(agent):
     status, decision = agent.call_api("/v2/decisions", iter([b'{"eligible_offer', b'_ids": ["bread"]}']))
     assert (status, decision["offer_id"]) == (200, "bread")

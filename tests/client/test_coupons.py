@@ -40,6 +40,18 @@ def test_code_format_is_stable():
 
 
 @given(coupon=coupons)
+def test_check_digit_is_the_code_polynomial_evaluated_at_x(coupon):
+    """Horner's method over GF(32) is the definition. Earlier releases printed their codes with it."""
+    *digits, check_digit = map("0123456789ABCDEFGHJKMNPQRSTVWXYZ".index, coupon.code)
+    expected = 0
+    for digit in digits:
+        expected = (expected ^ digit) << 1
+        if expected & 32:
+            expected ^= 0b100101
+    assert check_digit == expected
+
+
+@given(coupon=coupons)
 def test_code_and_id_name_the_same_coupon(coupon):
     typed_code = f" {coupon.code[:10]} {coupon.code[10:]}\r\n".lower().replace("0", "o").replace("1", "l")
     assert {Coupon.parse_reference(each) for each in (coupon.code, typed_code, coupon.decision_id)} == {coupon}

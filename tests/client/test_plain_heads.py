@@ -28,7 +28,7 @@ def test_recognized_request_head_is_what_the_standard_library_parses(fields, bod
     received = b"Host: localhost\r\n" + b"".join(fields) + b"\r\n" + body
     if (head := plain_heads.parse_request_head(REQUEST_LINE, lambda: received)) is not None:
         expected = http.client.parse_headers(file := io.BytesIO(received))
-        assert (head[2].items(), head[3]) == (expected.items(), file.tell())
+        assert (head[2], head[3]) == (expected.items(), file.tell())
         assert expected.get("Connection", "").lower() != "close"
         assert "Expect" not in expected
 
@@ -36,7 +36,12 @@ def test_recognized_request_head_is_what_the_standard_library_parses(fields, bod
 def test_terminals_request_and_agents_reply_are_recognized():
     request_line, _, rest = _encode_request(api.DECISIONS_PATH, b"{}", {"Host": "a:1"}).partition(b"\n")
     method, path, headers, byte_count = plain_heads.parse_request_head(request_line + b"\n", lambda: rest)
-    assert (method, path, headers["content-length"], rest[byte_count:]) == ("POST", api.DECISIONS_PATH, "2", b"{}")
+    assert (method, path, dict(headers)["Content-Length"], rest[byte_count:]) == (
+        "POST",
+        api.DECISIONS_PATH,
+        "2",
+        b"{}",
+    )
     reply = _format_reply_head(http.HTTPStatus.OK, api.CONTENT_TYPE, False) % 2 + b"{}"
     assert plain_heads.extract_reply_body(reply) == b"{}"
     assert all(plain_heads.extract_reply_body(each) is None for each in (reply[:-1], reply + b" ", b""))

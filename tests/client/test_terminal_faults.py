@@ -257,7 +257,7 @@ def test_checkout_of_a_killed_terminal_counts_as_one_unredeemed_coupon(store, ag
 def test_backlog_drains_and_recalls_arrive_on_a_slow_link(store, agent, open_terminal):
     def limit_bandwidth(handler):
         """A body that would outlast any timeout is dropped at once."""
-        if (byte_count := int(handler.headers.get("Content-Length", 0))) > 40_000:
+        if (byte_count := int(handler.fields.get("content-length", 0))) > 40_000:
             raise ConnectionResetError
         time.sleep(byte_count / 20_000)
 
@@ -355,7 +355,7 @@ def failing_reports(request, agent):
     paths, may_continue = [], threading.Event()
 
     def fail_batch(handler):
-        if handler.path == api.REPORTS_PATH and int(handler.headers["Content-Length"]) > len('{"reports":[]}'):
+        if handler.path == api.REPORTS_PATH and int(handler.fields["content-length"]) > len('{"reports":[]}'):
             paths.append(handler.path)
             if request.param == "blocked":
                 may_continue.wait()
@@ -363,7 +363,7 @@ def failing_reports(request, agent):
         if handler.path == api.DEPARTURES_PATH:
             paths.append(handler.path)
             may_continue.set()
-        elif paths and api.TERMINAL_ID_HEADER in handler.headers:
+        elif paths and api.TERMINAL_ID_HEADER.lower() in handler.fields:
             paths.append(handler.path)
 
     agent.on_request = fail_batch

@@ -31,7 +31,7 @@ def set_payload(store, payload):
 def test_payload_is_returned_online_offline_and_after_a_restart(store, agent, open_terminal):
     set_payload(store, "old")
     tags = []
-    agent.on_request = lambda handler: tags.append(handler.headers.get(api.PAYLOADS_TAG_HEADER))
+    agent.on_request = lambda handler: tags.append(handler.fields.get(api.PAYLOADS_TAG_HEADER.lower()))
     with open_terminal() as terminal:
         wait_for_delivery(terminal)
         assert terminal.select_offer().payload == "old"

@@ -95,7 +95,7 @@ class DecisionReply(Decision, frozen=True, kw_only=True):
     offers_revision: OffersRevision
 
     def convert_to_receipt(self) -> Receipt:
-        decision = Decision(*[getattr(self, name) for name in Decision.__struct_fields__])
+        decision = Decision(*msgspec.structs.astuple(self)[: len(Decision.__struct_fields__)])
         return Receipt([decision], self.offers_revision, self.view_version)
 
 

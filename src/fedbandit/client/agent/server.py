@@ -11,7 +11,6 @@ import socketserver
 import ssl
 import sys
 from collections.abc import Callable
-from email.message import Message
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
@@ -50,12 +49,16 @@ class _RequestError(Exception):
 
 class _Request(NamedTuple):
     body: bytes
-    headers: Message
+    headers: dict[str, str]
+    """By lowercase name."""
     terminals: TerminalRegistry | None
     is_local: bool
 
+    def get_checkout_id(self) -> str | None:
+        return self.headers.get(api.CHECKOUT_ID_HEADER.lower())
+
     def get_terminal_id(self) -> str | None:
-        terminal_id: str | None = self.headers.get(api.TERMINAL_ID_HEADER)
+        terminal_id = self.headers.get(api.TERMINAL_ID_HEADER.lower())
         if terminal_id is not None and not api.TERMINAL_ID_PATTERN.fullmatch(terminal_id):
             message = f"the header {api.TERMINAL_ID_HEADER} must match {api.TERMINAL_ID_PATTERN.pattern}"
             raise _RequestError(HTTPStatus.BAD_REQUEST, message)
@@ -74,14 +77,13 @@ def load_token(path: Path) -> str:
 
 def _select_offer(client: StoreClient, request: _Request) -> dict[str, object]:
     checkout = msgspec.json.decode(request.body or b"{}", type=api.Checkout)
-    decision = client.decide_checkout(checkout.check_arguments(request.headers.get(api.CHECKOUT_ID_HEADER)))
+    decision = client.decide_checkout(checkout.check_arguments(request.get_checkout_id()))
     return _describe_decision(decision) | {"offers_revision": client.get_offers_revision()}
 
 
 def _select_offers(client: StoreClient, request: _Request) -> dict[str, object]:
     checkout = msgspec.json.decode(request.body, type=api.ReceiptCheckout)
-    checkout_id = request.headers.get(api.CHECKOUT_ID_HEADER)
-    decisions = client.decide_receipt(checkout.count, checkout.check_arguments(checkout_id))
+    decisions = client.decide_receipt(checkout.count, checkout.check_arguments(request.get_checkout_id()))
     return {
         "decisions": [_describe_decision(each) for each in filter_receipt(decisions)],
         "offers_revision": client.get_offers_revision(),
@@ -120,7 +122,7 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
     offers_revision, recall_version = client.get_offers_revision(), client.get_recall_version()
     status, blocklist_path = client.get_status(), str(client.state_directory / blocklist.FILE_NAME)
     store_tag, ranking = compute_store_tag(status.store_id), client.get_terminal_ranking()
-    has_payloads = request.headers.get(api.PAYLOADS_TAG_HEADER) == ranking.payloads.tag
+    has_payloads = request.headers.get(api.PAYLOADS_TAG_HEADER.lower()) == ranking.payloads.tag
     return api.Ranking(
         ranking.offers,
         status.view_version,
@@ -245,6 +247,8 @@ class AgentServer(socketserver.ThreadingTCPServer):
 class _Handler(BaseHTTPRequestHandler):
     server: AgentServer
     raw_requestline: bytes
+    fields: dict[str, str]
+    """The headers by lowercase name. Only the standard parser sets `headers`."""
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
@@ -255,10 +259,15 @@ class _Handler(BaseHTTPRequestHandler):
     def parse_request(self) -> bool:
         reader = cast(io.BufferedReader, self.rfile)
         if (head := plain_heads.parse_request_head(self.raw_requestline, reader.peek)) is None:
-            return super().parse_request()
-        self.command, self.path, self.headers, byte_count = head
-        self.close_connection = False
-        reader.read(byte_count)
+            if not super().parse_request():
+                return False
+            fields = self.headers.items()
+        else:
+            self.command, self.path, fields, byte_count = head
+            self.close_connection = False
+            reader.read(byte_count)
+        # The first of several fields with one name counts. Each look-up in `self.headers` would scan all fields.
+        self.fields = {name.lower(): value for name, value in reversed(fields)}
         return True
 
     def do_GET(self) -> None:
@@ -267,7 +276,7 @@ class _Handler(BaseHTTPRequestHandler):
             if not is_public:
                 self._check_access()
             route = self._find_route()
-            request = _Request(self._read_body(), self.headers, self.server.terminals, self._is_local)
+            request = _Request(self._read_body(), self.fields, self.server.terminals, self._is_local)
             if not is_public:
                 self.server.connections.record_request(self.connection)
             self._send_reply(HTTPStatus.OK, route(self.server.client, request))
@@ -290,10 +299,10 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _check_access(self) -> None:
         if self.server.token is not None:
-            authorization = self.headers.get("Authorization", "").encode()
+            authorization = self.fields.get("authorization", "").encode()
             if not hmac.compare_digest(authorization, f"Bearer {self.server.token}".encode()):
                 raise _RequestError(HTTPStatus.UNAUTHORIZED, "the header Authorization lacks the agent's bearer token")
-        elif "Origin" in self.headers or not _LOOPBACK_HOST_HEADER.fullmatch(self.headers.get("Host", "localhost")):
+        elif "origin" in self.fields or not _LOOPBACK_HOST_HEADER.fullmatch(self.fields.get("host", "localhost")):
             # A web page in a browser on this machine can reach loopback, directly or by DNS rebinding.
             raise _RequestError(HTTPStatus.FORBIDDEN, "without a token, Host must be loopback and Origin absent")
         if self.connection.gettimeout() != api.IDLE_TIMEOUT_S:
@@ -308,10 +317,10 @@ class _Handler(BaseHTTPRequestHandler):
         return route
 
     def _read_body(self) -> bytes:
-        if self.headers.get("Transfer-Encoding", "").lower() == "chunked" and "Content-Length" not in self.headers:
+        if self.fields.get("transfer-encoding", "").lower() == "chunked" and "content-length" not in self.fields:
             return self._read_chunks()
-        length_text = self.headers.get("Content-Length", "0")
-        if "Transfer-Encoding" in self.headers or not _CONTENT_LENGTH.fullmatch(length_text):
+        length_text = self.fields.get("content-length", "0")
+        if "transfer-encoding" in self.fields or not _CONTENT_LENGTH.fullmatch(length_text):
             raise _RequestError(HTTPStatus.LENGTH_REQUIRED, "a body needs either a valid Content-Length or chunks")
         return self._read_bytes(int(length_text), 0)
 

@@ -85,8 +85,21 @@ def format_coupon_code(decision_id: str | None) -> str | None:
 def _compute_check_digit(number: int) -> int:
     """A checksum over GF(32) with distinct weights. It detects any one wrong digit, and any swap of two."""
     checksum = 0
-    for shift in range(5 * (CODE_LENGTH - 2), -1, -5):
-        checksum = (checksum ^ number >> shift & 31) << 1
-        if checksum & 32:
-            checksum ^= _FIELD_POLYNOMIAL
+    for mask in _PARITY_MASKS:
+        checksum = checksum << 1 | (number & mask).bit_count() & 1
     return checksum
+
+
+def _build_parity_masks() -> list[int]:
+    """Return the bits of a number whose parity is each bit of its checksum, highest first.
+
+    The checksum is linear. Bit b of the digit at index d from the right contributes x^(b + d + 1).
+    """
+    powers = [1]
+    for _ in range(CODE_LENGTH + 3):
+        powers.append(powers[-1] << 1 ^ (_FIELD_POLYNOMIAL if powers[-1] & 16 else 0))
+    terms = [powers[bit + index + 1] for index in range(CODE_LENGTH - 1) for bit in range(5)]
+    return [sum((term >> bit & 1) << shift for shift, term in enumerate(terms)) for bit in reversed(range(5))]
+
+
+_PARITY_MASKS = _build_parity_masks()

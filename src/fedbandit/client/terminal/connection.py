@@ -67,7 +67,7 @@ class AgentEndpoint:
                 raise http.client.NotConnected
             connection.sock.sendall(_encode_request(path, body, self._headers | (headers or {})))
             status, reply = _receive_reply(connection)
-            if status == http.HTTPStatus.OK:
+            if status == http.client.OK:
                 return msgspec.json.decode(reply, type=reply_type)
             reason = f"status {status}: {msgspec.json.decode(reply, type=api.ErrorReply).error}"
         except (OSError, ValueError, http.client.HTTPException, msgspec.DecodeError) as error:
@@ -94,7 +94,7 @@ def _receive_reply(connection: http.client.HTTPConnection) -> tuple[int, bytes]:
     """Return the status and the body. Close `connection` if the reply says so."""
     received = connection.sock.recv(RECEIVE_BYTES)
     if (body := extract_reply_body(received)) is not None:
-        return http.HTTPStatus.OK, body
+        return http.client.OK, body
     with http.client.HTTPResponse(cast(socket.socket, _ReplyStream(received, connection.sock))) as response:
         response.begin()
         body = response.read(api.MAX_REPLY_BYTES)

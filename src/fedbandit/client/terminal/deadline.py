@@ -2,30 +2,27 @@
 
 import socket
 import ssl
-from collections.abc import Iterator
-from contextlib import contextmanager
 from http.client import HTTPConnection
 
 from fedbandit.protocol.clock import read_uptime_s
 
 
-@contextmanager
-def limit_duration(connection: HTTPConnection, timeout_s: float) -> Iterator[None]:
-    """After `timeout_s`, an operation on the open `connection` raises `OSError` instead of waiting."""
-    stream = connection.sock
-    connection.sock = _DeadlineSocket(stream, read_uptime_s() + timeout_s)
-    try:
-        yield
-    finally:
-        if connection.sock is not None:
-            connection.sock = stream
+class DeadlineSocket:
+    """Replaces the socket of the open `connection` within a `with` block, as far as `AgentEndpoint` uses it.
 
+    After `timeout_s`, an operation raises `OSError` instead of waiting.
+    """
 
-class _DeadlineSocket:
-    """The part of a socket that `AgentEndpoint` uses."""
+    def __init__(self, connection: HTTPConnection, timeout_s: float) -> None:
+        self._connection, self._deadline_s = connection, read_uptime_s() + timeout_s
+        self._stream: socket.socket = connection.sock
 
-    def __init__(self, stream: socket.socket, deadline_s: float) -> None:
-        self._stream, self._deadline_s = stream, deadline_s
+    def __enter__(self) -> None:
+        self._connection.sock = self
+
+    def __exit__(self, *error_info: object) -> None:
+        if self._connection.sock is not None:
+            self._connection.sock = self._stream
 
     def update_timeout(self) -> None:
         self._stream.settimeout(max(0.0, self._deadline_s - read_uptime_s()))

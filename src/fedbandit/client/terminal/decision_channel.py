@@ -13,7 +13,7 @@ from http.client import HTTPConnection
 
 from fedbandit.client.agent import api
 from fedbandit.client.terminal.connection import AgentEndpoint, AgentError
-from fedbandit.client.terminal.deadline import limit_duration
+from fedbandit.client.terminal.deadline import DeadlineSocket
 from fedbandit.client.terminal.report_queue import ReportQueue
 from fedbandit.protocol.clock import read_uptime_s
 
@@ -75,7 +75,7 @@ class DecisionChannel:
         checkout_id = f"c{self._stream_id}-{self._checkout_count}"
         headers = {api.CHECKOUT_ID_HEADER: checkout_id}
         try:
-            with limit_duration(connection, self._timeout_s):
+            with DeadlineSocket(connection, self._timeout_s):
                 if isinstance(checkout, api.ReceiptCheckout):
                     receipt = self._endpoint.send_request(connection, api.RECEIPTS_PATH, checkout, api.Receipt, headers)
                 else:

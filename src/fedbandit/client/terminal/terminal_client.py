@@ -15,7 +15,6 @@ import secrets
 import socket
 import threading
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -351,8 +350,10 @@ def _is_missing_or_forbidden(directory: Path) -> bool:
 
 
 def _is_valid_id(identifier: object, max_length: int) -> bool:
-    if isinstance(identifier, str) and len(identifier) <= max_length:
-        with suppress(UnicodeEncodeError):
-            identifier.encode()
-            return True
-    return False
+    if not isinstance(identifier, str) or len(identifier) > max_length:
+        return False
+    try:  # It runs for each eligible offer, and `suppress` would take most of its time.
+        identifier.encode()
+    except UnicodeEncodeError:
+        return False
+    return True
