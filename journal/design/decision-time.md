@@ -36,8 +36,41 @@ a loaded core, and is unchanged with 60 offers.
 
 ## Against 0.3.0
 
-With 60 offers, in processes that share one core, a decision plus outcome takes 8.8 to 10.6 µs against 0.3.0's 6.6 to 8.0: **about 35% more.** The profile has no
-hot spot. The event journal adds two objects and a reading of the clock, and the daily totals, match levels and caps add a call or a test each. It was left alone.
+With 60 offers, a decision plus outcome was first measured at 35% more than 0.3.0's, and a profile showed no hot spot. Part of that may be the learner's state: a change of the
+leader costs about 30,000 instructions, and its frequency was between 0.03 and 0.7 per decision in different runs. The counts below are therefore from callgrind, on the caller's thread,
+with a real client whose refreshes and plans are stopped. *Settled*: one offer is redeemed at 10% and keeps the lead. *Exploring*: none is redeemed. A repeat differs by about 50 instructions.
+
+| Instructions per pair, CPython 3.11.7 | Settled | Exploring |
+|---|---|---|
+| 0.3.0 | 41,300 | 78,500 |
+| Before | 52,000 | 81,100 |
+| Only `__slots__` in `Decider`, whose 51 attributes exceed CPython's 30 shared keys | -2,620 | -2,610 |
+| Only `read_uptime_s` as a `partial`, without a Python frame | -1,340 | -880 |
+| Only a comparison instead of `max` for the cost | -1,200 | -1,080 |
+| Only `entries.extend` and a bound `pack`, instead of `+=` on a field of a `Struct` | -730 | -700 |
+| Only `False` first in the two checks of a boolean | -240 | -180 |
+| **All five** | **46,300** | **75,300** |
+| Not kept: `gc=False` for `Traffic`, whose stores stay unspecialized | -90 | -20 |
+| Not kept: skip `max(block)` if a block's maximum cannot fall. A refresh's calls would then depend on the indexes | -130 | -1,460 |
+
+| Three processes on one core, with refreshes and plans | Median thread CPU µs of three runs, sorted |
+|---|---|
+| 0.3.0 | 6.4, 6.5, 10.8 |
+| Before | 8.1, 8.1, 9.1 |
+| Now | 7.0, 7.1, 10.5 |
+
+**A settled store still executes 12% more instructions than 0.3.0, down from 26%.** An exploring one executes 4% fewer.
+Half of the instructions are the interpreter's loop, so bytecodes show where the time went. These are from before the changes, which remove few bytecodes but expensive ones:
+
+| Bytecodes per pair | 0.3.0 | Before | What was added |
+|---|---|---|---|
+| `Decider`, without `_draw_shared_decision` | 199 | 317 | Two journal events, and tests for caps, levels, payloads and a running refresh |
+| `OpenDecisions`, `DailyTotals` | 138 | 192 | The level and the daily totals |
+| The clock | 30 | 56 | A reading for every outcome. 0.3.0 read it only for a redemption |
+| `StoreLearner`, `check_checkout` | 28 | 71 | Levels, quotas and refreshes outside the lock |
+
+What stands in the way: the events are what survives a crash, and each stores its time. Deriving them or the totals from the blocks on the background thread would make its work depend on outcomes.
+`acquire` and `release` instead of `with` could leave the lock held after a `KeyboardInterrupt`. The rest is about 28 Python calls, and merging those would repeat their logic in `select_offers` and the replay.
 
 ## Through the agent
 
@@ -48,6 +81,20 @@ once, and both ends recognize the usual heads with regular expressions. Every ot
 |---|---|---|
 | `bf9e9830` | 593, 636, 632 | 1,167, 1,321, 1,049 |
 | `4739d7ba` | 324, 336, 335 | 869, 592, 725 |
+
+A second pass changed three more things. Five agents and terminals took turns of 100 checkouts on two loaded cores:
+
+| p50 µs, three runs of 1,500 checkouts | |
+|---|---|
+| Before | 339, 371, 370 |
+| Only the headers in a dictionary, instead of six scans of an `email.Message` | 333, 313, 288 |
+| Only the coupon's check digit from 5 parity masks, instead of 19 steps | 327, 316, 300 |
+| Only the terminal: no generator for the deadline, no enum look-up, `astuple` for the reply | 302, 326, 367 |
+| All three, with the library's changes | 286, 297, 275 |
+
+The single rows do not resolve their gains: the check digit saves 1.8 µs with warm caches, yet its row is up to 70 µs lower. So processes differ by about as much as the changes.
+A repeat on a busier host, with two processes of each version, gave 482 to 575 µs before and 442 to 541 after: 8% less on average, and less in all six pairs.
+A terminal also entered `suppress` for each eligible offer. Checking 30 IDs went from 16.4 to 3.7 µs.
 
 **The target is missed.** A bare round trip between two Python processes takes 60 to 100 µs after such a sleep, and the decision itself 45 µs on cold caches. The rest is spread over
 about thirty calls. A parser in C, such as `httptools`, would be one more compiled dependency of each store, and was not tried.
