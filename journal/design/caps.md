@@ -106,3 +106,41 @@ Delivery with real clients in virtual time: 10 stores with log-normal traffic th
 Three cells miss 0.95. The causes are not isolated. Stores that learn alone disagree on the best offer, and one that prefers another
 leaves its quota. Without an end, the whole cap is also split evenly before any rate is known, and nothing raises the pace. The next step
 is to hold back most of such a cap until the stores have reported rates.
+
+## Tranches, leases and pacing as built
+
+The leader grants a cap in *tranches*. It splits each among the stores that serve the offer, by the checkout rates that they report.
+A store that has been silent for three days longer than the median one gets none, and neither does a holdout whose fixed offers exclude it.
+The first tranche comes up to two days before the start, once any store has connected.
+
+| Offer | Granted |
+|---|---|
+| With an end, its own or the campaign's | 80% at once, and the rest at half of its life |
+| The same, until 90% of the stores have a day of checkouts | 4% at once, and 15%, 40%, 80% and 100% at 1/64, 1/16, 1/4 and 1/2 of its life |
+| Without an end | 80% at once, and the rest when every store has connected, or after 12 hours |
+
+A tranche can come a third earlier, together with another offer's. With the last one, the quotas of stores that have never asked for them
+go to the others. No other quota is ever returned.
+
+A store commits a *lease* before it prints: 20 s of its checkouts and at least 8 prints, but at most the larger of 32 and an eighth of
+the quota. It renews the lease with an fsync after half as many checkouts, or shrinks it to one print if those take over five minutes.
+Shared decisions have their own reserve and lease.
+
+| Event | Effect on a capped offer |
+|---|---|
+| An outage | The store prints what it has been granted |
+| A crash or a power cut | The rest of both leases is lost. `close()` loses nothing |
+| A full or failing disk | The store stops at the end of its lease |
+| A wiped, restored, copied or new state directory; a `chown` or `chmod` of its files | It gets only later tranches. To give it some, raise the cap. While a copy runs beside its original, both can miss them |
+| A terminal without its agent; `get_ranking()`; a store of 0.3.0 or without a view | The offer is left out |
+| A higher cap | The schedule and the pace apply to the new total, so the difference can come late |
+| The same `offer_id` with later dates | It is refused if the cap is wholly granted. Use a new ID for each flyer, or add the budgets |
+| A lower cap | It is refused below what is granted. Pause the offer instead |
+| An offer returns after its retirement | Its grants still count for 90 days, so give a new budget a new `offer_id` or a higher cap. Stores keep its quotas for 30 days |
+
+At 120,000 stores and 600 offers with both caps, a round takes the leader 2 s in steps of at most 10 ms, and every replica 2 ms to apply.
+A store's quotas take 76 µs and 3.5 kB (`python -m benchmarks.caps`, CPU time on one core of a busy AMD EPYC virtual machine).
+
+A store multiplies a capped offer's score by a pace: 1 on an even schedule, down to 0 when it is far ahead, and up to 1.5 when it is just
+short. So the quota goes to the best matches. A redemption quota counts reported and expected redemptions, with a margin. An offer without
+an end is not paced. Shared decisions may use 20% of a quota in the first half of the offer's life, or 3% without an end.
