@@ -123,7 +123,7 @@ def test_link_carries_no_operator_change_and_no_parsed_request(system):
             [Hello(LINK_FORMAT, generate_token(), "1.0", 0), HoldQuery(Revision(1, 0, 0), [], False)],
             "waits for a Grant",
         ),
-        ([RelayedRequest(RESERVE_PATH, bytes(32), bytes(2_000))], "the limit is 1000"),
+        ([RelayedRequest(RESERVE_PATH, bytes(32), bytes(2_000))], "the limit is 2000"),
     ],
 )
 def test_link_without_a_grant_is_refused(system, messages, expected_text):

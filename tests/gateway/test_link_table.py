@@ -38,3 +38,14 @@ def test_status_warns_of_a_gateway_that_lacks_a_replica(tmp_path):
         warning = "the gateway.toml of gateway-1 lacks 2 of the replicas"
         wait_until(lambda: warning in chain.run_command("status", "--wait", 60))
         assert warning in chain.run_command("gateways", "list")
+
+
+def test_status_warns_of_a_gateway_with_the_old_host_of_a_replica(tmp_path):
+    with run_chain(tmp_path, replica_count=3) as chain, run_gateways(chain.deployment) as gateways:
+        gateways.kill_replica(0)
+        config = load_toml(gateways.config_paths[0], GatewayConfig)
+        replicas = (*config.replicas[:2], replace(config.replicas[2], host="127.0.0.2"))
+        gateways.config_paths[0].write_bytes(msgspec.toml.encode(replace(config, replicas=replicas)))
+        gateways.start_replica(0)
+        warning = "the gateway.toml of gateway-1 lacks 1 of the replicas"
+        wait_until(lambda: warning in chain.run_command("status", "--wait", 60))

@@ -2,6 +2,7 @@
 
 import functools
 import time
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -57,15 +58,22 @@ def combine_gateways(reports: Sequence[ReplicaReport], urls: Mapping[str, str] |
         newest = max(statuses, key=lambda status: (status.epoch or 0, status.position), default=None)
         urls = {} if newest is None else {each.name: each.url for each in newest.gateways}
     gateways = {name: GatewayLinks(name, url) for name, url in sorted(urls.items())}
-    replica_count = max((status.replica_count for status in statuses), default=0)
     for links in (each for status in statuses for each in status.gateways):
         if links.worker_count and (total := gateways.get(links.name)) is not None:
             worker_count, held_count = total.worker_count + links.worker_count, total.held_count + links.held_count
-            missing_count = max(total.missing_replica_count, replica_count - (links.replica_count or replica_count))
+            missing_count = max(total.missing_replica_count, _count_missing_replicas(links, statuses))
             gateways[links.name] = replace(
                 links, worker_count=worker_count, held_count=held_count, missing_replica_count=missing_count
             )
     return list(gateways.values())
+
+
+def _count_missing_replicas(links: GatewayLinks, statuses: Sequence[ReplicaStatus]) -> int:
+    """An available replica is missing if the gateway lacks its host. Those that are down count only by their number."""
+    if not links.replica_hosts:
+        return 0
+    missing_hosts = Counter(status.host for status in statuses if status.host) - Counter(links.replica_hosts)
+    return max(missing_hosts.total(), max(status.replica_count for status in statuses) - len(links.replica_hosts))
 
 
 def _probe_replica(client: ServiceClient[ConfigT], url: str) -> ReplicaReport:

@@ -22,10 +22,10 @@ class GatewayLinks(msgspec.Struct, frozen=True, gc=False):
     held_count: int = 0
     version: str | None = None
     certificate_expiry_s: float | None = None
-    replica_count: int = 0
-    """Of the addresses in the gateway.toml with which its workers have started. 0 if it is unknown."""
+    replica_hosts: tuple[str, ...] = ()
+    """Of the addresses in the gateway.toml with which its workers have started. Empty if they are unknown."""
     missing_replica_count: int = 0
-    """By how many the cluster's replicas exceed that. Only `fedbandit status` and `gateways list` set it."""
+    """How many of the cluster's replicas are not among them. Only `fedbandit status` and `gateways list` set it."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
@@ -51,13 +51,15 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     max_cluster_version: int = 0
     replica_count: int = 0
     """Of its cluster. It is 1 for a single replica that waits to grow, and 0 before version 0.4."""
+    host: str | None = None
+    """From its replica.toml. Null before version 0.4."""
 
 
 class StatusReporter:
     """Reads the certificate once, because its file can be replaced while the replica still presents the old one."""
 
     def __init__(self, config: ReplicaConfig) -> None:
-        self._name, self._clock = config.name, config.clock
+        self._name, self._host, self._clock = config.name, config.host, config.clock
         self._member_count = len(config.replication.members)
         validity = read_validity(Path(config.certificate_path), Path(config.replication.ca_path))
         self._certificate_expiry_s = validity.end.timestamp()
@@ -76,4 +78,5 @@ class StatusReporter:
             version=VERSION,
             max_cluster_version=FORMAT_VERSION,
             replica_count=max(self._member_count, log_status.voter_count),
+            host=self._host,
         )

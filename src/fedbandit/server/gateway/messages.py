@@ -17,7 +17,8 @@ from fedbandit.protocol.view import KnownSections
 from fedbandit.server.core_link import Window
 
 LINK_FORMAT = 1
-MAX_HELLO_BYTES = 1_000
+MAX_HELLO_BYTES = 2_000
+"""Five host names of 253 characters fit."""
 MAX_FRAME_BYTES = 16 * 1024 * 1024
 """Of a gateway's frames. A worker's `HoldQuery` fits, even with a group for each of 100,000 holds."""
 GRANT_INTERVAL_S = 0.1
@@ -32,8 +33,8 @@ class Hello(msgspec.Struct, frozen=True, array_like=True, tag=-10):
     token: Token
     version: Version
     certificate_expiry_s: Seconds
-    replica_count: Count = 0
-    """Of the addresses in its gateway.toml that it started with. 0 if it is unknown."""
+    replica_hosts: tuple[str, ...] = ()
+    """Of the addresses in its gateway.toml that it started with. Empty if they are unknown."""
 
 
 class WorkerLoad(msgspec.Struct, frozen=True, array_like=True, tag=-11):
@@ -77,4 +78,4 @@ class LinkCheck(msgspec.Struct, frozen=True, array_like=True, tag=-3):
     load: WorkerLoad
     open_count: int = 0
     """The link's requests that wait for the core."""
-    replica_count: int = 0
+    replica_hosts: tuple[str, ...] = ()

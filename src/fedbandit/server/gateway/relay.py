@@ -176,7 +176,7 @@ class RelayLink(Channel):
             hello.version,
             hello.certificate_expiry_s,
             load,
-            replica_count=hello.replica_count,
+            replica_hosts=hello.replica_hosts,
         )
         self._send_check()
 
