@@ -201,3 +201,10 @@ def test_caps_are_cut_with_the_campaign_and_reach_the_catalogue():
     offers = campaign.build_catalogue(cut, START_S, campaign.Conditions()).offers[::60]
     assert [offer.print_cap for offer in offers] == [7_000, 2_000, None, None]
     assert {offer.redemption_cap for offer in offers} == {None}
+
+
+def test_catalogue_has_the_labels_of_the_workload():
+    workload = generate_workload("retail", store_count=3)
+    offers = campaign.build_catalogue(workload, START_S, campaign.Conditions()).offers
+    assert [offer.category for offer in offers] == list(map(str, workload.attributes.offer_category))
+    assert [offer.brand for offer in offers] == list(map(str, workload.attributes.offer_brand))

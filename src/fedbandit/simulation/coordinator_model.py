@@ -38,9 +38,6 @@ def draw_noise(costs: FloatArray, rng: np.random.Generator) -> IntArray:
 def build_catalogue(campaign: Campaign, settings: Settings) -> Catalogue:
     """Offer numbers are the workload's offer indexes."""
     columns = zip(campaign.offer_value, np.maximum(campaign.offer_start_s, 0), campaign.offer_end_s, strict=True)
-    labels = np.full((2, campaign.offer_count), "")
-    if campaign.attributes is not None:
-        labels = np.array([campaign.attributes.offer_category, campaign.attributes.offer_brand], str)
     offers = (
         Offer(
             str(number),
@@ -53,8 +50,8 @@ def build_catalogue(campaign: Campaign, settings: Settings) -> Catalogue:
             min_delay_s=settings.min_delay_s,
             print_cap=campaign.get_offer_cap(number, "print"),
             redemption_cap=campaign.get_offer_cap(number, "redemption"),
-            category=str(labels[0, number]),
-            brand=str(labels[1, number]),
+            category=campaign.get_offer_label(number, "category"),
+            brand=campaign.get_offer_label(number, "brand"),
         )
         for number, (value, start_s, end_s) in enumerate(columns)
         if start_s < end_s

@@ -72,6 +72,10 @@ class Campaign:
     def offer_count(self) -> int:
         return len(self.offer_value)
 
+    def get_offer_label(self, index: int, column: Literal["category", "brand"]) -> str:
+        """Return the offer's value in that column of the catalogue, which is empty without `attributes`."""
+        return "" if self.attributes is None else str(getattr(self.attributes, f"offer_{column}")[index])
+
     def get_offer_cap(self, offer: int, kind: Literal["print", "redemption"]) -> int | None:
         """Return it as an `Offer` has it."""
         cap = math.inf if self.caps is None else getattr(self.caps, f"offer_{kind}_cap")[offer]

@@ -174,6 +174,8 @@ def build_catalogue(workload: Workload, start_s: float, conditions: Conditions) 
                 is_paused=bool(begin_s >= end_s),
                 print_cap=workload.get_offer_cap(index, "print"),
                 redemption_cap=workload.get_offer_cap(index, "redemption"),
+                category=workload.get_offer_label(index, "category"),
+                brand=workload.get_offer_label(index, "brand"),
             )
         )
     return Catalogue(tuple(offers), start_s, start_s + workload.duration_s)
