@@ -564,3 +564,9 @@ def test_cells_keep_their_values_and_do_not_drift_when_encoded_again(seed, scope
     np.testing.assert_allclose(decoded[: tables.LOG_SD], cells[: tables.LOG_SD], rtol=0.001, atol=1e-40)
     np.testing.assert_allclose(decoded[tables.LOG_SD :], cells[tables.LOG_SD :], rtol=0, atol=0.001)
     assert tables._encode_cells(decoded) == encoded
+
+
+def test_lower_limit_of_zero_is_decoded_as_zero():
+    cells = tables.create_cells(2, 1)
+    cells[: tables.LOG_SD + 1, :, 0] = [[0.02], [0.0], [0.6], [0.5]]
+    assert tables._decode_cells(tables._encode_cells(cells), 2, 1, [0, 1])[tables.LOWER].tolist() == [[0.0], [0.0]]

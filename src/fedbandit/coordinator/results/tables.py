@@ -43,6 +43,7 @@ _SCALES = np.array([512, 512, 512, 512, 2**20, 1, 1, 1])[:, None, None]
 """Steps per unit. The first three fields are stored as logarithms, which keeps a rate to 0.1%."""
 _MISSING_CODE = -(2**30)
 _MIN_LOG_RATE = -100.0
+"""Encodes a rate of 0."""
 
 
 @dataclass(frozen=True)
@@ -174,5 +175,5 @@ def _decode_cells(encoded: bytes, scope_count: int, offer_count: int, scopes: li
     codes = differences[:, 1:] + differences[:, :1] * (np.array(scopes) > 0)[:, None]
     codes[LOWER : UPPER + 1] += codes[RATE]
     cells = np.where(codes == _MISSING_CODE, np.nan, codes / _SCALES)
-    cells[:LOG_SD] = np.exp(cells[:LOG_SD])
+    cells[:LOG_SD] = np.exp(cells[:LOG_SD]) * (cells[:LOG_SD] > _MIN_LOG_RATE)
     return cells
