@@ -311,3 +311,18 @@ def test_page_of_changes_leads_to_every_entry_and_difference(chain):
     second = chain.client.get(paths.CHANGES + html.unescape(re.search(r'href="([^"]*)">Older', first)[1])).text
     assert re.findall(r"-&gt; (\d+)", first + second) == list(map(str, range(52, 1, -1)))
     assert "Older" not in second
+
+
+def test_flyer_that_postpones_an_active_offer_has_a_warning_on_the_page_and_in_the_command(chain):
+    def create_flyer(start):
+        return f"offer_id,name,value,start,end\ncarried-over,Tea,1,{start},2099-01-07\nnext-week,Jam,1,2099-01-01,\n"
+
+    def import_flyer(start, *options):
+        return chain.run_command("offers", "import", chain.write_file("week.csv", create_flyer(start)), *options)
+
+    expected = "Active offers that stop until their new start: 1, such as 'carried-over'"
+    assert "new start" not in import_flyer("2001-01-01") + import_flyer("2002-01-01")
+    assert expected in html.unescape(upload_flyer(chain, create_flyer("2099-01-01").encode()).text)
+    assert expected in import_flyer("2099-01-01", "--dry-run")
+    assert expected in import_flyer("2099-01-01")
+    assert "new start" not in import_flyer("2099-01-02")

@@ -19,6 +19,7 @@ from fedbandit.coordinator.admin.formatting import (
     format_minute,
     get_offer_state,
 )
+from fedbandit.coordinator.console.flyer_warnings import describe_interruptions
 from fedbandit.coordinator.operator_changes.changes import (
     Change,
     ChangeSummary,
@@ -28,7 +29,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     UpdateOffers,
 )
 from fedbandit.coordinator.operator_changes.offer_import import describe_offer, plan_import
-from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_LEVEL_LIFT, MIN_LEVEL_LIFT
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offer_updates, read_offers
@@ -226,9 +227,10 @@ def _upsert_offers(
     """`build_offers` gets the listed offers, and returns those to add or replace with their `copied_fields`."""
     differences: list[tuple[str, str, str]] = []
     offers: list[Offer] = []
+    catalogue = Catalogue()
 
     def plan_change() -> Change:
-        nonlocal differences, offers
+        nonlocal differences, offers, catalogue
         catalogue = session.client.get_catalogue()
         offers, copied_fields = build_offers(catalogue.offers)
         plan = plan_import(offers, catalogue, retires_others=retires_others)
@@ -241,6 +243,8 @@ def _upsert_offers(
         summary = session.run_transaction(lambda _: plan_change())
     if differences:
         print_table(("action", "offer_id", "detail"), differences)
+        if warning := describe_interruptions(offers, catalogue, session.client.get_status().time_s):
+            click.echo(f"Warning: {warning}", err=True)
     warn_about_offers_without_stores(session, offers)
     if any(offer.has_cap for offer in offers):
         warn_about_suspended_grants(session.client.get_caps())
