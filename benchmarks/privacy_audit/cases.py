@@ -7,7 +7,7 @@ from functools import cache, partial
 
 from benchmarks.privacy_audit import planted_clients, real_time, virtual_time
 from benchmarks.privacy_audit.bounds import Features, estimate_bound
-from benchmarks.privacy_audit.planted_clients import EarlyExitClient, UnpaddedClient
+from benchmarks.privacy_audit.planted_clients import EarlyExitClient, RoundedPaddingClient, UnpaddedClient
 from benchmarks.privacy_audit.real_time import create_late_sampler, create_pooled_sampler, run_sampler_trial
 from benchmarks.privacy_audit.virtual_time import ONE_CHECKOUT, SCORE, Scenario
 from fedbandit import StoreClient
@@ -24,6 +24,10 @@ class Case:
     run_trial: Callable[[bool], Features]
     trial_count: int
     """For each of the two inputs."""
+    processes_per_core: int = 1
+    """Above 1 for trials that mostly sleep. A case and its planted counterpart have the same."""
+    prepare: Callable[[], object] = lambda: None
+    """Fills the caches that `run_trial` reads. It draws no noise and starts no thread, so a fork can follow it."""
 
 
 @dataclass(frozen=True)
@@ -48,11 +52,17 @@ def add_real_noise(values: Sequence[int], cost: int) -> list[int]:
     return _get_process_pool().add_noise(values, cost)
 
 
+def is_planted(name: str) -> bool:
+    """Exactly these cases must leak. An "unpadded" case must not: its running time depends on no secret at all."""
+    return name.startswith("planted")
+
+
 def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
-    """The audit must catch exactly the cases whose names start with "planted". `sampler` serves in virtual time."""
+    """`sampler` serves in virtual time."""
 
     def create_case(scenario: Scenario, client_class: type[StoreClient], trial_count: int) -> Case:
-        return Case(partial(virtual_time.run_trial, scenario, client_class, sampler), trial_count)
+        prepare = partial(virtual_time.find_worst_case, scenario, client_class)
+        return Case(partial(virtual_time.run_trial, scenario, client_class, sampler), trial_count, prepare=prepare)
 
     def plant_bug(scenario: Scenario, bug: Callable[..., None]) -> Case:
         return create_case(replace(scenario, plant_bug=bug), StoreClient, 1_000)
@@ -70,13 +80,13 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "capped-regular": create_case(virtual_time.CAPPED_REGULAR, StoreClient, 2_000),
         "dishonest-coordinator": create_case(virtual_time.DISHONEST_COORDINATOR, StoreClient, 4_000),
         "dishonest-aggregator": create_case(virtual_time.DISHONEST_AGGREGATOR, StoreClient, 4_000),
-        "sampler-time": Case(partial(run_sampler_trial, StoreClient, create_pooled_sampler), 400),
+        "sampler-time": Case(partial(run_sampler_trial, StoreClient, create_pooled_sampler), 400, 2),
         "sampler-time-unpadded": Case(partial(run_sampler_trial, UnpaddedClient, create_pooled_sampler), 400),
-        "learner-time": Case(partial(real_time.run_learner_trial, StoreClient), 600),
+        "learner-time": Case(partial(real_time.run_learner_trial, StoreClient), 600, 3),
         "learner-time-unpadded": Case(partial(real_time.run_learner_trial, UnpaddedClient), 1_200),
         "window-time-unpadded": Case(partial(real_time.run_window_trial, UnpaddedClient), 1_200),
-        "padding-time": Case(partial(real_time.run_padding_trial, StoreClient), 400),
-        "hold-time": Case(partial(real_time.run_hold_trial, StoreClient), 400),
+        "padding-time": Case(partial(real_time.run_padding_trial, StoreClient), 400, 3),
+        "hold-time": Case(partial(real_time.run_hold_trial, StoreClient), 400, 6),
         "block-time": Case(partial(real_time.run_block_trial, STORE_BLOCK_SIZE), 4_000),
         "planted-private-upload": create_case(ONE_CHECKOUT, planted_clients.PrivateUploadClient, 400),
         "planted-low-noise": create_case(ONE_CHECKOUT, planted_clients.LowNoiseClient, 4_000),
@@ -98,8 +108,8 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 400),
         "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),
         "planted-window-time": Case(partial(real_time.run_window_trial, planted_clients.OutcomeLoopClient), 400),
-        "planted-padding-time": Case(partial(real_time.run_padding_trial, planted_clients.RoundedPaddingClient), 400),
-        "planted-hold-time": Case(partial(real_time.run_hold_trial, UnpaddedClient), 400),
+        "planted-padding-time": Case(partial(real_time.run_padding_trial, RoundedPaddingClient), 400, 3),
+        "planted-hold-time": Case(partial(real_time.run_hold_trial, UnpaddedClient), 400, 6),
         "planted-block-time": Case(partial(real_time.run_block_trial, 1), 4_000),
     }
 

@@ -129,12 +129,15 @@ def run_sampler_trial(
     coordinator = Coordinator(clock)
     coordinator.publish_demand(download_interval_s=600.0)
     with open_store(coordinator, client_class, add_noise) as (client, link):
-        while not (reservations := [each for each in link.exchanges if each.path == RESERVE_PATH]):
+
+        def serve_until_reserved():
             if not start_times_s:
                 client.request_sync()
                 for _ in range(10):
                     client.select_offer()
-            time.sleep(0.02)
+            return [each for each in link.exchanges if each.path == RESERVE_PATH]
+
+        reservations = wait_until(serve_until_reserved)
     return {"time from the seal to the reservation": clock.to_real_s(reservations[0].time_s - start_times_s[0])}
 
 
@@ -232,7 +235,8 @@ def run_hold_trial(client_class: type[StoreClient], is_slow: bool) -> Features:
         client_class(create_config(min_download_interval_s=0.0), Path(directory), **options) as client,
     ):
         wait_until(lambda: link.is_holding)
-        client.select_offer()
+        for _ in range(BLOCK_ENTRY_COUNT):  # With fewer checkouts, the commit is deferred for 10 s.
+            client.select_offer()
         wait_until(lambda: link.read_times_s and link.exchanges[-1].time_s > link.read_times_s[0])
     os.close(read_descriptor)
     os.close(write_descriptor)

@@ -7,12 +7,15 @@ A server can subtract its own noise, so under distributed privacy an adversarial
 """
 
 import functools
+import math
 import random
 import shutil
 import tempfile
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -20,6 +23,7 @@ import pytest
 
 from benchmarks.privacy_audit.bounds import Features
 from fedbandit import StoreClient
+from fedbandit.client.quotas import balances
 from fedbandit.coordinator.aggregation.batches import ClosedBatch
 from fedbandit.coordinator.state.commands import CloseCohorts, Cohort
 from fedbandit.coordinator.state.genesis import decode_state
@@ -221,6 +225,8 @@ def run_history(
     privacy = msgspec.structs.replace(PRIVACY, renew_every_days=1, aggregator_key=aggregator_key)
     config = create_config(catalogue=scenario.catalogue, upload_interval_s=0, privacy=privacy)
     with tempfile.TemporaryDirectory() as directory, pytest.MonkeyPatch.context() as monkeypatch:
+        # The adversary knows the ID under which the store holds quotas, like its other random numbers.
+        monkeypatch.setattr(balances, "secrets", SimpleNamespace(token_bytes=random.Random(0).randbytes))
         if scenario.plant_bug:
             scenario.plant_bug(monkeypatch)
         options = {"config": config, "create_planner": lambda: None, "client_class": client_class, "sampler": sampler}
@@ -247,13 +253,18 @@ def merge_cohorts(coordinator: Coordinator, honest_servers: tuple[str, ...], sam
     return request_batch(batch, InMemoryAggregator(aggregator_sampler), coordinator_sampler).cohorts
 
 
+def compute_distance(observed: Observation, exact_values: np.ndarray) -> float:
+    """Return the negative log-likelihood of `observed`, up to a constant. No noise changes the number of values."""
+    if len(observed.values) != len(exact_values):
+        return math.inf
+    return float(observed.epsilons @ np.abs(observed.values - exact_values))
+
+
 @functools.cache
 def compute_exact_values(scenario: Scenario, client_class: type[StoreClient]) -> tuple[np.ndarray, np.ndarray, float]:
     """Return the values of both histories without noise, and the largest privacy loss under the charged noise."""
     absent, present = (run_history(scenario, client_class, add_no_noise, is_eligible) for is_eligible in (False, True))
-    count = min(len(absent.values), len(present.values))  # A difference is a leak, which the metadata shows.
-    first, second = absent.values[:count], present.values[:count]
-    return first, second, float(absent.epsilons[:count] @ np.abs(second - first))
+    return absent.values, present.values, compute_distance(absent, present.values)
 
 
 @functools.cache
@@ -271,6 +282,8 @@ def describe_metadata(link: FakeLink) -> Features:
     for index, exchange in enumerate(link.exchanges):
         features[f"request {index} time ({exchange.replica_url}{exchange.path})"] = exchange.time_s - START_S
         features[f"request {index} size"] = len(exchange.body)
+        if exchange.path not in PATHS:
+            features[f"request {index} checksum"] = zlib.crc32(exchange.body)
     for index, increment in enumerate(link.list_increments()):
         for name, value in msgspec.structs.asdict(increment).items():
             if isinstance(value, int | float):
@@ -288,6 +301,6 @@ def run_trial(scenario: Scenario, client_class: type[StoreClient], sampler: Samp
     scenario = find_worst_case(scenario, client_class)
     observed = run_history(scenario, client_class, sampler, is_eligible)
     absent, present, _ = compute_exact_values(scenario, client_class)
-    values, epsilons = observed.values[: len(absent)], observed.epsilons[: len(absent)]
-    score = epsilons @ (np.abs(values - absent) - np.abs(values - present))
-    return {SCORE: round(float(score), 9)} | describe_metadata(observed.link)
+    score = compute_distance(observed, absent) - compute_distance(observed, present)
+    assert not math.isnan(score), f"{len(observed.values)} values were sent, not {len(absent)} or {len(present)}"
+    return {SCORE: round(score, 9)} | describe_metadata(observed.link)

@@ -1,5 +1,6 @@
 """A short, seeded run of `benchmarks.privacy_audit`, and its statistics against closed forms."""
 
+import functools
 import json
 import math
 import subprocess
@@ -10,9 +11,10 @@ import pytest
 
 from benchmarks.privacy_audit import virtual_time
 from benchmarks.privacy_audit.bounds import compute_epsilon_bounds, estimate_bound
-from benchmarks.privacy_audit.cases import create_cases, run_case
+from benchmarks.privacy_audit.cases import Case, create_cases, run_case
+from fedbandit.protocol.messages import VIEW_PATH
 from fedbandit.simulation.coordinator_model import draw_noise
-from tests.client.harness import add_no_noise
+from tests.client.harness import Exchange, FakeLink, add_no_noise
 
 
 def create_seeded_cases(cost_factor=1):
@@ -96,6 +98,23 @@ def test_use_of_a_quota_shows_in_the_metadata_only_with_a_planted_leak(name):
     assert (absent != present) == name.startswith("planted")
 
 
+def test_different_number_of_values_distinguishes_the_histories_although_the_first_values_agree(monkeypatch):
+    def run_history(scenario, client_class, sampler, is_eligible):
+        link, count = FakeLink(None, close_times_s=[0.0]), 4 if is_eligible else 2
+        return virtual_time.Observation(link, np.zeros(count), np.ones(count))
+
+    monkeypatch.setattr(virtual_time, "run_history", run_history)
+    client_class = type("UncachedClient", (), {})
+    assert virtual_time.compute_exact_values(virtual_time.ONE_CHECKOUT, client_class)[2] == math.inf
+    case = Case(functools.partial(virtual_time.run_trial, virtual_time.ONE_CHECKOUT, client_class, add_no_noise), 60)
+    assert run_case(case, 60).values_epsilon > 1
+
+
+def test_metadata_includes_the_content_of_a_download_request():
+    links = [FakeLink(None, exchanges=[Exchange(0.0, "url", VIEW_PATH, body)]) for body in (b"a", b"b")]
+    assert virtual_time.describe_metadata(links[0]) != virtual_time.describe_metadata(links[1])
+
+
 def test_reduced_noise_is_caught():
     """With so few trials, the noise must have a sixth of the claimed scale."""
     assert run_case(create_seeded_cases(cost_factor=4)["planted-low-noise"], 60).values_epsilon > 1
@@ -104,6 +123,7 @@ def test_reduced_noise_is_caught():
 def test_command_runs_with_real_noise_and_the_real_clock(tmp_path, pytestconfig):
     """Six held-out trials cannot give a positive bound, so the exit status does not depend on the noise."""
     names = ("one-checkout", "sampler-time", "learner-time", "window-time-unpadded", "hold-time", "block-time")
-    options = [f"--case={name}" for name in names] + ["--trials=8", "--processes=2", f"--json={tmp_path / 'out.json'}"]
+    options = [f"--case={name}" for name in names] + ["--trials=8", "--cores=2", f"--state-root={tmp_path}"]
+    options.append(f"--json={tmp_path / 'out.json'}")
     subprocess.run([sys.executable, "-m", "benchmarks.privacy_audit", *options], check=True, cwd=pytestconfig.rootpath)
     assert tuple(json.loads((tmp_path / "out.json").read_text())) == names
