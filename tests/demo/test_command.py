@@ -9,13 +9,14 @@ import signal
 import subprocess
 import sys
 
+import numpy as np
 import psutil
 import pytest
 
 from fedbandit.server.deployment import find_free_ports
 from fedbandit.simulation.retail_chains import RetailChain, generate_retail_chain
 from fedbandit.simulation.scenarios import generate_workload
-from fedbandit.simulation.workload import load_workload, save_workload
+from fedbandit.simulation.workload import Caps, load_workload, save_workload
 from tests.waiting import wait_for_processes, wait_until
 
 FEDBANDIT = [sys.executable, "-m", "fedbandit"]
@@ -120,6 +121,28 @@ def test_demo_audits_the_caps_of_a_flyer(has_planted_bug, start_command, tmp_pat
     deliveries = {name: figures["max_print_delivery"] for name, figures in result["learners"].items()}
     assert (deliveries.pop("federated") > 1) == has_planted_bug
     assert all(0.9 < delivery <= 1 for delivery in deliveries.values())
+
+
+PLANTED_UNUSED_QUOTA = """
+from fedbandit.client.quotas.balances import QuotaBalances
+
+QuotaBalances.has_private_print = lambda *arguments: False
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_planted_bug", [False, True])
+def test_demo_excuses_a_checkout_without_an_offer_only_if_it_was_out_of_quota(has_planted_bug, start_command, tmp_path):
+    """Every offer has a cap, and together they cover less than a fifth of the checkouts."""
+    workload = generate_retail_chain(RetailChain(3, 2, (10_000.0, 20_000.0), 3, 0), 0)
+    caps = Caps(np.array([900.0, 1_500.0, np.inf]), np.array([np.inf, np.inf, 100.0]))
+    save_workload(dataclasses.replace(workload, caps=caps), tmp_path / "flyer.npz")
+    if has_planted_bug:
+        (tmp_path / "sitecustomize.py").write_text(PLANTED_UNUSED_QUOTA)
+        start_command.environment["PYTHONPATH"] = str(tmp_path)
+    options = ("--workload", "flyer.npz", "--duration", 20, "--json", "result.json")
+    exit_code, output = wait_for_exit(start_command("demo", "--replicas", 1, *options))
+    assert (exit_code, "checkouts got an offer" in output) == (has_planted_bug, has_planted_bug), output
 
 
 @pytest.mark.slow

@@ -46,7 +46,6 @@ class Period:
         self.start_s, self.end_s, self.decisions_per_s = start_s, end_s, decisions_per_s
         self._offers, self._rates, self._contexts = offers, rates, contexts
         self.offer_indexes = {offer.offer_id: index for index, offer in enumerate(offers) if offer.is_active(start_s)}
-        self.has_uncapped_offer = not all(offers[index].has_cap for index in self.offer_indexes.values())
         indexes = list(self.offer_indexes.values())
         if contexts is None:
             best_value = max((rates[index] * offers[index].value for index in indexes), default=0.0)
@@ -55,6 +54,9 @@ class Period:
             multipliers = np.frombuffer(contexts.multipliers, "<f4").reshape(-1, len(offers))[:, indexes]
             values = np.minimum(multipliers * np.take(rates, indexes), 1) * [offers[index].value for index in indexes]
             self._best_values = values.max(axis=1, initial=0.0)
+
+    def iterate_active_offers(self) -> Iterator[Offer]:
+        return (self._offers[index] for index in self.offer_indexes.values())
 
     def draw_context(self, random_source: random.Random) -> Context:
         if (contexts := self._contexts) is None:

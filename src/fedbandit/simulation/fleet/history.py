@@ -49,7 +49,7 @@ class DecisionSummary(msgspec.Struct, array_like=True):
     cpu_time_s: float = 0.0
     """Of the whole process, from the start of the campaign until its end."""
     exhausted_count: int = 0
-    """Checkouts without an offer at a time when every active offer had a cap."""
+    """Checkouts without an offer at a time when `GrantedQuotas` showed every active offer to be out of quota."""
 
 
 class CouponCounts(msgspec.Struct, array_like=True, gc=False):

@@ -14,6 +14,7 @@ from fedbandit.protocol.messages import (
 )
 from fedbandit.protocol.refusals import Refusal
 from fedbandit.protocol.view import View
+from fedbandit.simulation.fleet.granted_quotas import GrantedQuotas
 from fedbandit.simulation.fleet.history import StoreHistory, UploadRecord, ViewRecord
 from fedbandit.simulation.fleet.timings import ActivityMeter, Exchange, Milestone
 
@@ -23,6 +24,7 @@ class Recorder:
         self.history = history
         self.acknowledged_sequences: set[int] = set()
         self.meter = ActivityMeter()
+        self.quotas = GrantedQuotas()
         self._start_s = start_s
         self._granted_digests: set[bytes] = set()
         self._lock = threading.Lock()
@@ -82,3 +84,5 @@ class Recorder:
 
     def _record_view(self, view: View) -> None:
         self.history.views.append(ViewRecord(view.version, view.checksum, max(self.acknowledged_sequences, default=0)))
+        if view.quota_grant is not None:
+            self.quotas.record_grant(view.version, view.quota_grant)

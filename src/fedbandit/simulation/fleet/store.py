@@ -62,6 +62,7 @@ def _create_client_class(recorder: Recorder, cursor: CheckoutCursor, clock: Cloc
     class RecordingPlanner(StorePlanner):
         def set_model(self, model: SegmentModel | None, catalogue: Catalogue) -> None:
             recorder.record_model(clock.get_time_s(), None if model is None else model.prior.time_s)
+            recorder.quotas.record_catalogue(catalogue)
             super().set_model(model, catalogue)
 
         def select_shared_offer(self) -> str | None:
@@ -202,11 +203,12 @@ class SimulatedStore:
             self._client.select_offer, customer_key=customer.key, match_levels=context.match_levels
         )
         self._timings.count_decision(self._stall_meter.last_duration_s)
+        view_version, coupons = decision.view_version or ViewVersion(0, 0), self._recorder.history.coupons
         if decision.decision_id is None or decision.offer_id is None:
-            summary.exhausted_count += not period.has_uncapped_offer
+            offers = period.iterate_active_offers()
+            summary.exhausted_count += self._recorder.quotas.is_out_of_quota(offers, coupons, view_version, time_s)
             return 0.0
         summary.decision_count += 1
-        view_version = decision.view_version or ViewVersion(0, 0)
         summary.version_regression_count += view_version < self._view_version
         self._view_version = view_version
         if (failing_since_s := self._link.failing_since_s) is not None:
@@ -215,7 +217,7 @@ class SimulatedStore:
                 min_age_s = time_s - failing_since_s - AGE_TOLERANCE_S
                 summary.understated_age_count += decision.view_age_s is None or decision.view_age_s < min_age_s
         rate, expected_value = period.get_rate_and_value(decision.offer_id, context)
-        rate, coupons = min(rate * customer.rate_factor, 1.0), self._recorder.history.coupons
+        rate = min(rate * customer.rate_factor, 1.0)
         counts = coupons.get(decision.offer_id) or coupons.setdefault(decision.offer_id, CouponCounts())
         counts.prints += 1
         counts.rate_sum += rate
