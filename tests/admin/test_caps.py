@@ -9,6 +9,7 @@ import pytest
 
 from fedbandit import StoreClient, TerminalClient
 from fedbandit.client.agent.server import AgentServer
+from fedbandit.learning.store import pacing
 from fedbandit.protocol.store_profile import StoreProfile
 from tests.admin.harness import STORES, Chain, run_chain
 from tests.admin.test_recovery import restore_after_loss
@@ -38,29 +39,29 @@ def print_coupons(clients, expected_count):
 
 
 @pytest.mark.slow
-def test_cap_reaches_connected_stores_and_holds_through_a_change_and_two_restores(tmp_path):
-    """The split follows the stores' measured rates. A quota of 34 would reserve a print for shared decisions."""
+def test_cap_reaches_connected_stores_and_holds_through_a_change_and_two_restores(tmp_path, monkeypatch):
+    monkeypatch.setattr(pacing, "OPEN_SHARED_SHARE", 0.0)  # The private checkouts below cannot use a reserve.
     with run_chain(tmp_path / "chain") as chain, contextlib.ExitStack() as stack:
         stores = [stack.enter_context(chain.open_store(each, is_sealing=False)) for each in STORES]
         chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
-        import_cap(chain, 27)
-        print_coupons(stores, 27)
-        assert "print_cap 26 is below the 27" in import_cap(chain, 26, exit_code=1)
+        import_cap(chain, 60)
+        print_coupons(stores, 60)
+        assert "print_cap 59 is below the 60" in import_cap(chain, 59, exit_code=1)
 
         assert "offers resume-caps" in restore_after_loss(chain, backup_path, ["data"])
-        assert "offers resume-caps" in import_cap(chain, 31)
+        assert "offers resume-caps" in import_cap(chain, 75)
         assert "offers resume-caps" in chain.run_command("status")
         assert "Warning" not in chain.run_command("offers", "resume-caps")
-        print_coupons(stores, 4)
+        print_coupons(stores, 15)
 
         restore_after_loss(chain, backup_path, ["data", "settings.*"])
         assert "add --forfeit" in chain.run_command("offers", "resume-caps", exit_code=1)
         chain.run_command("offers", "resume-caps", "--forfeit")
-        import_cap(chain, 33)
-        print_coupons(stores, 2)
+        import_cap(chain, 81)
+        print_coupons(stores, 6)
         chain.run_command("offers", "caps", "--json", json_path := tmp_path / "caps.json")
         (offer,) = json.loads(json_path.read_text())["offers"]
-        assert (offer["print_cap"], offer["granted_print_count"], offer["granted_redemption_count"]) == (33, 33, None)
+        assert (offer["print_cap"], offer["granted_print_count"], offer["granted_redemption_count"]) == (81, 81, None)
 
 
 @pytest.mark.slow

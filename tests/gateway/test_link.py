@@ -6,6 +6,7 @@ import socket
 import ssl
 
 import msgspec
+import psutil
 import pytest
 
 from fedbandit.admin.client import AdminClient
@@ -65,7 +66,7 @@ class Link:
 @contextlib.contextmanager
 def open_link(system, *, is_granted=True):
     config = system[1].configs[0]
-    context, (address,) = ssl.create_default_context(cafile=config.ca_path), config.replicas
+    context, address = ssl.create_default_context(cafile=config.ca_path), config.replicas[0]
     plain = socket.create_connection((address.host, address.port), TIMEOUT_S)
     with context.wrap_socket(plain, server_hostname=address.host) as connection:
         link = Link(connection)
@@ -178,6 +179,40 @@ def test_core_divides_the_holds_between_all_links_and_its_queue_only_between_bus
     with open_link(system) as link, open_link(system), open_link(system):  # And the real gateway's link.
         grant = link.read_until(lambda grant: grant.window.hold_count == MAX_FORWARDED_HOLD_COUNT // 4)
     assert grant.window.request_count == MAX_CORE_QUEUE_LENGTH
+
+
+@contextlib.contextmanager
+def pause_etcd(cluster):
+    """A download from the first replica needs a quorum read, so it then stays open at the core."""
+    (etcd,) = (each for each in psutil.Process(cluster.get_pid(0)).children(recursive=True) if each.name() == "etcd")
+    etcd.suspend()
+    try:
+        yield
+    finally:
+        etcd.resume()
+
+
+@pytest.mark.slow
+def test_core_divides_its_queue_between_the_links(tmp_path):
+    deployment = create_test_deployment(tmp_path, replica_count=3, election_timeout_s=2.0)
+    download = RelayedRequest("/v4/view", bytes(32), encode_message(["store-1", []]))
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(LocalCluster(deployment.replica_config_paths))
+        system = deployment, stack.enter_context(run_gateways(deployment))
+        idle_link, *busy_links = (stack.enter_context(open_link(system)) for _ in range(5))
+        stack.enter_context(pause_etcd(cluster))
+        for link in busy_links:
+            link.send_messages(*[download] * (MAX_CORE_QUEUE_LENGTH // 8))
+        for link in busy_links:
+            link.read_until(lambda grant: grant.window.request_count == MAX_CORE_QUEUE_LENGTH // 4)
+        idle_link.read_until(lambda grant: grant.window.request_count == MAX_CORE_QUEUE_LENGTH // 5)
+
+        for link in busy_links[2:]:
+            link.connection.shutdown(socket.SHUT_RDWR)
+        busy_links[0].send_messages(RelayedRequest(RESERVE_PATH, bytes(32), b""))
+        busy_links[0].read_response()
+        counts = [busy_links[0].read_until(lambda _: True).window.request_count for _ in range(4)]
+    assert counts[-1] == MAX_CORE_QUEUE_LENGTH // 2
 
 
 def test_core_forgets_a_link_as_soon_as_it_closes(system):
