@@ -25,7 +25,7 @@ class Case:
     trial_count: int
     """For each of the two inputs."""
     processes_per_core: int = 1
-    """Above 1 for trials that mostly sleep. A case and its planted counterpart have the same."""
+    """Above 1 for trials that mostly sleep."""
     prepare: Callable[[], object] = lambda: None
     """Fills the caches that `run_trial` reads. It draws no noise and starts no thread, so a fork can follow it."""
 
@@ -64,8 +64,8 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         prepare = partial(virtual_time.find_worst_case, scenario, client_class)
         return Case(partial(virtual_time.run_trial, scenario, client_class, sampler), trial_count, prepare=prepare)
 
-    def plant_bug(scenario: Scenario, bug: Callable[..., None]) -> Case:
-        return create_case(replace(scenario, plant_bug=bug), StoreClient, 1_000)
+    def plant_bug(scenario: Scenario, bug: Callable[..., None], trial_count: int = 1_000) -> Case:
+        return create_case(replace(scenario, plant_bug=bug), StoreClient, trial_count)
 
     return {
         "one-checkout": create_case(ONE_CHECKOUT, StoreClient, 10_000),
@@ -99,18 +99,18 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "planted-level-trigger": create_case(virtual_time.FIRST_MATCH, planted_clients.LevelTriggerClient, 200),
         "planted-level-charges": plant_bug(virtual_time.MATCHED_REGULAR, filter_bugs.skip_key_charges),
         "planted-private-quota": plant_bug(
-            virtual_time.CAPPED_REGULAR, cap_bugs.read_private_counter_for_shared_decisions
+            virtual_time.CAPPED_REGULAR, cap_bugs.read_private_counter_for_shared_decisions, 200
         ),
         "planted-reserve-refund": plant_bug(
-            virtual_time.CAPPED_REGULAR, cap_bugs.refund_reserve_for_ineligible_customers
+            virtual_time.CAPPED_REGULAR, cap_bugs.refund_reserve_for_ineligible_customers, 200
         ),
         "planted-collusion": create_case(virtual_time.COLLUDING_SERVERS, StoreClient, 400),
-        "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 400),
+        "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 200),
         "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),
-        "planted-window-time": Case(partial(real_time.run_window_trial, planted_clients.OutcomeLoopClient), 400),
+        "planted-window-time": Case(partial(real_time.run_window_trial, planted_clients.OutcomeLoopClient), 200),
         "planted-padding-time": Case(partial(real_time.run_padding_trial, RoundedPaddingClient), 400, 3),
-        "planted-hold-time": Case(partial(real_time.run_hold_trial, UnpaddedClient), 400, 6),
-        "planted-block-time": Case(partial(real_time.run_block_trial, 1), 4_000),
+        "planted-hold-time": Case(partial(real_time.run_hold_trial, UnpaddedClient), 200, 6),
+        "planted-block-time": Case(partial(real_time.run_block_trial, 1), 1_000),
     }
 
 

@@ -46,6 +46,8 @@ SMALL_DRAW, LARGE_DRAW = 18_500_000, 4_000_000_000
 MAX_MATCH_COUNT = 45
 WINDOW_BLOCK_COUNT = 16
 COMMIT_DURATIONS_S = (0.002, 0.0024)
+STEP_DURATIONS_S = (0.03, 0.0304)
+SPIN_DURATION_S = 0.002
 
 
 class RealClock(Clock):
@@ -181,12 +183,27 @@ def slow_down_commits(
     return type("SlowClient", (client_class,), {"database_class": SlowDatabase})
 
 
+def extend_steps(client: StoreClient, duration_s: float) -> None:
+    """End the work of each step `duration_s` after its reply. Its natural jitter exceeds a millisecond."""
+    engine = client._engine
+    persist_if_due, timeline = engine._persist_if_due, engine._timeline
+
+    def persist_and_wait(now_s: float) -> None:
+        persist_if_due(now_s)
+        while (delay_s := duration_s - timeline.clock.to_real_s(timeline.get_elapsed_s() - now_s)) > 0:
+            if delay_s > SPIN_DURATION_S:
+                time.sleep(delay_s - SPIN_DURATION_S)
+
+    engine._persist_if_due = persist_and_wait
+
+
 def run_padding_trial(client_class: type[StoreClient], is_slow: bool) -> Features:
-    """The secret lengthens each commit by less than a millisecond, which the padding must hide."""
+    """The secret lengthens each commit and each step by less than a millisecond, which the padding must hide."""
     clock, slow_client_class = RealClock(LEARNER_CLOCK_SCALE, time.time()), slow_down_commits(client_class, is_slow)
     coordinator = Coordinator(clock)
     coordinator.publish_prior([0.03] * len(OFFER_IDS), 5.0)
-    with open_store(coordinator, slow_client_class, add_no_noise) as (_, link):
+    with open_store(coordinator, slow_client_class, add_no_noise) as (client, link):
+        extend_steps(client, STEP_DURATIONS_S[is_slow])
         first_index = len(link.exchanges)
         wait_until(lambda: len(link.exchanges) > first_index + 2 * GAP_COUNT)
     gaps_s = np.diff([clock.to_real_s(each.time_s) for each in link.exchanges[first_index:]])[: 2 * GAP_COUNT]
