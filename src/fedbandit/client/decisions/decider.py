@@ -563,18 +563,20 @@ class Decider:
         cost, key_hash = planner.cost, None
         if cost < accountant.min_cost:  # A call of `max` takes 2% of a decision.
             cost = accountant.min_cost
-        self._keyless_count += customer_key is None
-        if customer_key is not None and cost <= accountant.budget_left:
-            key_hash = accountant.keys.hash_key(customer_key)
-        elif customer_key is not None:
+        if customer_key is None:
+            self._keyless_count += 1
+            if accountant.keyless_budget_left < cost or not self._shared.can_add_decision(None, now_s):
+                return None
+        elif accountant.budget_left < cost:
             self.traffic.recent_unspent_count += 1
             return None
-        if accountant.get_budget_left(key_hash) < cost:
-            return None
-        self.traffic.recent_unspent_count += key_hash is not None
-        if not self._shared.can_add_decision(key_hash, now_s):
-            return None
-        self._unspent_count += key_hash is not None
+        else:
+            if accountant.get_budget_left(key_hash := accountant.keys.hash_key(customer_key)) < cost:
+                return None
+            self.traffic.recent_unspent_count += 1
+            if not self._shared.can_add_decision(key_hash, now_s):
+                return None
+            self._unspent_count += 1
         offer_id = planner.select_shared_offer()
         if offer_id is None or offer_id not in self._windows_s:
             return None

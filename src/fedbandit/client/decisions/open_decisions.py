@@ -145,7 +145,7 @@ class OpenDecisions:
             state = block.states[index]
         except (LookupError, ValueError):
             return OutcomeResult.UNKNOWN
-        if state == ABSENT or index < 0 or str(index) != index_text:
+        if state == ABSENT or index < 0 or f"{index}" != index_text:
             return OutcomeResult.UNKNOWN
         if state != PENDING:
             return OutcomeResult.DUPLICATE
