@@ -194,7 +194,9 @@ def test_terminal_outlives_a_killed_agent_and_reports_later(create_agent):
         for decision in decisions:
             terminal.record_outcome(decision.decision_id, True)
         assert {decision.offer_id for decision in decisions} == {"cheese"}
-        assert terminal.get_status().queued_report_count == 500
+        # The first checkout is sent and withdrawn, unless a refresh has found the agent down before it.
+        withdrawal_count = terminal._queue.get_batch(1)[0][0].decision_id.startswith("c")
+        assert terminal.get_status().queued_report_count == 500 + withdrawal_count
         agent.start_process()
         wait_until(lambda: terminal.get_status().is_connected and not terminal.get_status().queued_report_count)
     assert {agent.record_outcome(decision.decision_id) for decision in decisions} == {"duplicate"}

@@ -34,7 +34,7 @@ def test_recognized_request_head_is_what_the_standard_library_parses(fields, bod
 
 
 def test_terminals_request_and_agents_reply_are_recognized():
-    request_line, _, rest = _encode_request(api.DECISIONS_PATH, b"{}", {"Host": "a:1"}).partition(b"\n")
+    request_line, _, rest = _encode_request(api.DECISIONS_PATH, b"{}", "Host: a:1\r\n").partition(b"\n")
     method, path, headers, byte_count = plain_heads.parse_request_head(request_line + b"\n", lambda: rest)
     assert (method, path, dict(headers)["Content-Length"], rest[byte_count:]) == (
         "POST",

@@ -143,6 +143,7 @@ class StoreClient:
             raise
         self.state_directory = state_directory.absolute()
         self._decider: Decider = self._engine.store.decider
+        self._instance_id = self._engine.get_save_progress().instance_id
         self._process = ProcessHooks()
         self._sync_request_count = 0
         self._is_closed = self._is_finished = self._has_close_returned = False
@@ -248,7 +249,8 @@ class StoreClient:
 
     def get_offers_revision(self) -> tuple[str, int]:
         """Return this process's ID, and a number that rises whenever the offers of `get_ranking` may have changed."""
-        return self.get_save_progress().instance_id, self._decider.offers_revision
+        self._process.check_owner()
+        return self._instance_id, self._decider.offers_revision
 
     def get_recall_version(self) -> ViewVersion | None:
         """Return the version of the first catalogue, or of the last one that changed the withheld offers."""

@@ -6,6 +6,7 @@ while another such connection is open. Slow or silent peers therefore cannot loc
 
 import socket
 import threading
+from collections import OrderedDict
 from contextlib import suppress
 
 MAX_CONNECTION_COUNT = 512
@@ -17,7 +18,7 @@ class ConnectionTable:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._new: dict[socket.socket, None] = {}
-        self._established: dict[socket.socket, None] = {}
+        self._established: OrderedDict[socket.socket, None] = OrderedDict()
 
     def admit_connection(self, connection: socket.socket) -> None:
         with self._lock:
@@ -31,16 +32,13 @@ class ConnectionTable:
     def record_request(self, connection: socket.socket) -> None:
         """Call it after a complete, authorized request."""
         with self._lock:
-            if self._pop_connection(connection):
-                self._established[connection] = None
+            if connection in self._established:
+                self._established.move_to_end(connection)
+            elif connection in self._new:
+                self._established[connection] = self._new.pop(connection)
 
     def remove_connection(self, connection: socket.socket) -> None:
         """Call it before `connection` is closed, because its descriptor can be reused."""
         with self._lock:
-            self._pop_connection(connection)
-
-    def _pop_connection(self, connection: socket.socket) -> bool:
-        is_present = connection in self._new or connection in self._established
-        self._new.pop(connection, None)
-        self._established.pop(connection, None)
-        return is_present
+            self._new.pop(connection, None)
+            self._established.pop(connection, None)

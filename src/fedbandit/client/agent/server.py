@@ -14,7 +14,7 @@ from collections.abc import Callable
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
-from typing import Any, NamedTuple, cast
+from typing import Any, cast
 
 import msgspec
 
@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 FIRST_REQUEST_TIMEOUT_S = 5.0
 MAX_CHUNK_SIZE_LINE_BYTES = 18
+_OK = HTTPStatus.OK  # Looking up an enum's member runs Python code.
 _CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]+)\r\n")
 _CONTENT_LENGTH = re.compile("[0-9]{1,18}")
 _TOKEN_PATTERN = re.compile(r"[A-Za-z0-9_-]{16,128}")
@@ -47,7 +48,7 @@ class _RequestError(Exception):
         self.status = status
 
 
-class _Request(NamedTuple):
+class _Request(msgspec.Struct, frozen=True):
     body: bytes
     headers: dict[str, str]
     """By lowercase name."""
@@ -279,7 +280,7 @@ class _Handler(BaseHTTPRequestHandler):
             request = _Request(self._read_body(), self.fields, self.server.terminals, self._is_local)
             if not is_public:
                 self.server.connections.record_request(self.connection)
-            self._send_reply(HTTPStatus.OK, route(self.server.client, request))
+            self._send_reply(_OK, route(self.server.client, request))
         except _RequestError as error:
             self.send_error(error.status, str(error))
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:

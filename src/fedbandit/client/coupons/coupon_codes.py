@@ -5,11 +5,14 @@
 Invariant: a code and a decision ID determine each other, except for the offer and the match level in an offline ID.
 """
 
+import functools
 import hashlib
 import re
 import secrets
 from contextlib import suppress
-from typing import NamedTuple, Self
+from typing import Self
+
+import msgspec
 
 CODE_LENGTH = 20
 MAX_BLOCK_ENTRY_COUNT = 2**14
@@ -26,7 +29,7 @@ DECISION_ID_PATTERN = re.compile(r"t?[0-9a-f]{16,20}-[0-9]+((\.[0-7])?:.+)?")
 """Also matches the IDs that have no code."""
 
 
-class Coupon(NamedTuple):
+class Coupon(msgspec.Struct, frozen=True, gc=False):
     tags: str
     """The store's tag and the block's, in hex."""
     is_offline: bool
@@ -36,7 +39,7 @@ class Coupon(NamedTuple):
     def parse_reference(cls, reference: str) -> Self | None:
         """Parse a coupon code or a decision ID. Return None for a mistyped code, or an ID that has no code."""
         if match := _ID_PATTERN.fullmatch(reference):
-            return cls(match[2], bool(match[1]), int(match[3])) if int(match[3]) < MAX_BLOCK_ENTRY_COUNT else None
+            return cls(match[2], bool(match[1]), index) if (index := int(match[3])) < MAX_BLOCK_ENTRY_COUNT else None
         with suppress(ValueError):
             return cls.parse_code(reference)
         return None
@@ -64,9 +67,10 @@ class Coupon(NamedTuple):
 
     @property
     def code(self) -> str:
-        number = (int(self.tags, 16) << 1 | self.is_offline) * MAX_BLOCK_ENTRY_COUNT + self.entry_index
-        number = number << 5 | _compute_check_digit(number)
-        return "".join([_DIGIT_PAIRS[number >> shift & 1023] for shift in range(5 * (CODE_LENGTH - 2), -1, -10)])
+        characters, tags_checksum = _encode_tags(self.tags)
+        number = self.is_offline * MAX_BLOCK_ENTRY_COUNT + self.entry_index
+        number = number << 5 | tags_checksum ^ _compute_check_digit(number)  # The checksum is linear.
+        return f"{characters}{_DIGIT_PAIRS[number >> 10]}{_DIGIT_PAIRS[number & 1023]}"
 
 
 def compute_store_tag(store_id: str) -> str:
@@ -80,6 +84,14 @@ def draw_block_tags(store_tag: str) -> str:
 def format_coupon_code(decision_id: str | None) -> str | None:
     coupon = None if decision_id is None else Coupon.parse_reference(decision_id)
     return None if coupon is None else coupon.code
+
+
+@functools.lru_cache(maxsize=1)
+def _encode_tags(tags: str) -> tuple[str, int]:
+    """Return the first 16 characters of a block's codes, and their term of the check digit."""
+    number = int(tags, 16)
+    characters = "".join([_DIGIT_PAIRS[number >> shift & 1023] for shift in range(8 * TAG_LENGTH - 10, -1, -10)])
+    return characters, _compute_check_digit(2 * number * MAX_BLOCK_ENTRY_COUNT)
 
 
 def _compute_check_digit(number: int) -> int:

@@ -1,5 +1,6 @@
 """HTTP requests from a terminal to the agent."""
 
+import functools
 import http.client
 import io
 import socket
@@ -40,6 +41,10 @@ class AgentEndpoint:
         if token is not None:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
 
+    @functools.cached_property
+    def _common_fields(self) -> str:
+        return _format_fields(self._headers)
+
     def open_connection(self, timeout_s: float) -> http.client.HTTPConnection:
         try:
             if self._tls_context is None:
@@ -65,7 +70,8 @@ class AgentEndpoint:
             body = None if message is None else JSON_ENCODER.encode(message)
             if connection.sock is None:
                 raise http.client.NotConnected
-            connection.sock.sendall(_encode_request(path, body, self._headers | (headers or {})))
+            fields = self._common_fields + _format_fields(headers or {})
+            connection.sock.sendall(_encode_request(path, body, fields))
             status, reply = _receive_reply(connection)
             if status == http.client.OK:
                 return msgspec.json.decode(reply, type=reply_type)
@@ -80,11 +86,17 @@ def _encode_host(address: str) -> str:
     return address if address.isascii() else address.encode("idna").decode()
 
 
-def _encode_request(path: str, body: bytes | None, headers: dict[str, str]) -> bytes:
+def _format_fields(headers: dict[str, str]) -> str:
+    fields = ""
+    for name, value in headers.items():
+        if not value.isprintable():
+            raise ValueError(f"the header {name} has a control character")
+        fields += f"{name}: {value}\r\n"
+    return fields
+
+
+def _encode_request(path: str, body: bytes | None, fields: str) -> bytes:
     """`http.client` would send the head and the body separately, and so wake the agent twice."""
-    if not "".join(headers.values()).isprintable():
-        raise ValueError(f"one of the headers {', '.join(headers)} has a control character")
-    fields = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
     if body is None:
         return f"GET {path} HTTP/1.1\r\n{fields}\r\n".encode("latin-1")
     return f"POST {path} HTTP/1.1\r\n{fields}Content-Length: {len(body)}\r\n\r\n".encode("latin-1") + body

@@ -6,6 +6,9 @@ from http.client import HTTPConnection
 
 from fedbandit.protocol.clock import read_uptime_s
 
+TIMEOUT_RESOLUTION_S = 0.001
+"""A socket's timeout may exceed the deadline by this much, because setting it is a system call."""
+
 
 class DeadlineSocket:
     """Replaces the socket of the open `connection` within a `with` block, as far as `AgentEndpoint` uses it.
@@ -25,13 +28,14 @@ class DeadlineSocket:
             self._connection.sock = self._stream
 
     def update_timeout(self) -> None:
-        self._stream.settimeout(max(0.0, self._deadline_s - read_uptime_s()))
+        remaining_s, timeout_s = self._deadline_s - read_uptime_s(), self._stream.gettimeout()
+        if timeout_s is None or not remaining_s <= timeout_s < remaining_s + TIMEOUT_RESOLUTION_S:
+            self._stream.settimeout(max(0.0, remaining_s + TIMEOUT_RESOLUTION_S / 2))
 
     def sendall(self, content: bytes) -> None:
-        unsent = memoryview(content)
-        while unsent:
+        while content:
             self.update_timeout()
-            unsent = unsent[self._stream.send(unsent) :]
+            content = content[self._stream.send(content) :]
 
     def recv(self, byte_count: int) -> bytes:
         self.update_timeout()

@@ -6,7 +6,6 @@ Invariants:
 """
 
 import secrets
-import socket
 import threading
 from collections.abc import Callable
 from http.client import HTTPConnection
@@ -69,7 +68,7 @@ class DecisionChannel:
         checkout: api.Checkout,
         check_reply: Callable[[api.Receipt, HTTPConnection], None],
     ) -> api.Receipt:
-        if _is_closed_by_peer(connection):
+        if connection.sock is None:
             raise AgentError("the agent has closed the connection")
         self._last_use_s, self._checkout_count = read_uptime_s(), self._checkout_count + 1
         checkout_id = f"c{self._stream_id}-{self._checkout_count}"
@@ -103,15 +102,3 @@ class DecisionChannel:
         if self._connection is not None:
             self._connection.close()
         self._connection, self._last_use_s = connection, read_uptime_s()
-
-
-def _is_closed_by_peer(connection: HTTPConnection) -> bool:
-    """Between requests, only the end of the stream can be read. A selector would need a free file descriptor."""
-    if connection.sock is None:
-        return True
-    try:
-        connection.sock.setblocking(False)
-        socket.socket.recv(connection.sock, 1, socket.MSG_PEEK)  # `SSLSocket.recv` takes no flags.
-    except OSError as error:
-        return not isinstance(error, BlockingIOError)
-    return True
