@@ -282,3 +282,18 @@ def test_waiting_plan_that_release_0_3_saved_is_sealed_at_the_same_time():
     assert (sorted(seal.offer_ids), seal.slot_id) == (["0", "1", "2"], RELEASED_SLOT_ID)
     assert store.now_s == pytest.approx(RELEASED_SEAL_S, abs=5)
     assert msgspec.msgpack.decode(store.planner.dump())[0] == 3
+
+
+@pytest.mark.parametrize("step_s", [600, 1_500, 3_000])
+def test_plan_is_completed_although_the_steps_are_far_apart(step_s):
+    """The store has a checkout every 100 s, and the plan takes 6,000 s."""
+    store = PlannedStore(replace(DEMAND, plan_duration_s=6_000.0))
+    store.planner.advance(replace(store.status, now_s=START_S, checkout_count=0, unspent_count=0))
+    checkout_count = step_s // 100
+    store.status = replace(store.status, checkout_count=checkout_count, unspent_count=checkout_count)
+    for _ in range(12_000 // step_s):
+        store.shared += filter(None, (store.planner.select_shared_offer() for _ in range(checkout_count - 1)))
+        store.now_s += step_s - 1
+        if store.run_for(1):
+            break
+    assert Counter(store.shared) == {"0": 10, "1": 20, "2": 30}

@@ -260,10 +260,9 @@ class StorePlanner:
         """Return whether the policy was given new checkouts."""
         now_s = status.now_s
         if not self._checkout_count and not 0 <= now_s - self._counted_until_s < CLOSED_GAP_S:
-            is_recent = 0 <= now_s - self._last_advance_s < CLOSED_GAP_S
-            self._counted_until_s = (
-                (self._last_advance_s if is_recent else now_s) if status.checkout_count else -math.inf
-            )
+            # The new checkouts span the whole time since the last call, also if that is long.
+            start_s = self._last_advance_s if -math.inf < self._last_advance_s <= now_s else now_s
+            self._counted_until_s = start_s if status.checkout_count else -math.inf
         self._last_advance_s = now_s
         self._checkout_count += status.checkout_count
         self._keyless_count += status.keyless_count
