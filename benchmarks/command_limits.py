@@ -153,6 +153,8 @@ def list_store_changes(chain: Chain) -> Iterator[tuple[str, changes.Change]]:
     yield "end the holdout", changes.SetHoldout(())
     yield "confirm one store many times", changes.ConfirmNewStores(store_ids[-1:] * len(store_ids))
     yield "resume grants", changes.ResumeGrants(chain.machine.state.version.epoch, forfeits_caps=True)
+    listed_ids = tuple(offer.offer_id for offer in chain.machine.state.catalogue.offers)
+    yield "confirm every cap", changes.ConfirmCaps(chain.machine.state.version.epoch, repeated_offer_ids=listed_ids)
     yield "set the default budget", changes.SetDefaultBudget(Budget(10**12))
     yield "revoke one token", changes.SetStoreToken(store_ids[-1], None)
     yield "issue one token", changes.SetStoreToken(store_ids[-1], TOKEN_HASH)

@@ -84,6 +84,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Masked resends wait for the aggregator's batches. Read the leader's log, and check the aggregator.
+      - alert: FedbanditGrantsSuspended
+        expr: max(fedbandit_offers_suspended and fedbandit_replica_available == 1) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Since a restore, stores get no quotas of some capped offers. Run `fedbandit offers caps` for the next step.
       - alert: FedbanditSettingsUnsaved
         expr: fedbandit_settings_unsaved == 1
         for: 10m

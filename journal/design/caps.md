@@ -31,6 +31,7 @@ prints ≤ leases ≤ the quotas that holders received ≤ `offer_grants` ≤ th
    that passes as the original covers all prints.
 5. **A restore** starts without rounds and holders, so nothing of the old epoch is served again. A round is released only once a majority's
    `settings.backup` has its totals. Grants stay suspended until the operator says whether those copies were current.
+   If they were not, each offer stays suspended until its own [confirmation](../bugs/caps-lost-in-a-restore.md).
 
 ## What the first design had wrong
 

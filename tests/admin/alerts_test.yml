@@ -12,6 +12,7 @@ tests:
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="2h_to_24h"}', values: 33x120}
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="over_24h"}', values: 2x120}
       - {series: 'fedbandit_stores_silent{instance="a"}', values: 2x120}
+      - {series: 'fedbandit_offers_suspended{job="fedbandit", instance="a"}', values: 0x120}
       - {series: 'fedbandit_gateway_workers{instance="a", gateway="west"}', values: 0x120}
       - {series: 'fedbandit_gateway_workers{instance="b", gateway="west"}', values: 1x120}
     promql_expr_test:
@@ -31,6 +32,7 @@ tests:
       - {series: 'fedbandit_stores_revoked{instance="a"}', values: 0x120}
       - {series: 'fedbandit_stores_by_last_contact{instance="a", range="never"}', values: 6x120}
       - {series: 'fedbandit_stores_silent{instance="a"}', values: 6x120}
+      - {series: 'fedbandit_offers_suspended{job="fedbandit", instance="a"}', values: 1x120}
       - {series: 'fedbandit_budget_exhaustion_timestamp_seconds{instance="a"}', values: 86400x120}
       - {series: 'fedbandit_budget_left_ratio{instance="a"}', values: 0.1x120}
       - {series: 'fedbandit_gateway_workers{instance="a", gateway="west"}', values: 0x120}
@@ -46,6 +48,7 @@ tests:
           - {labels: '{alertname="FedbanditEstimatesStale"}', value: 1}
           - {labels: '{alertname="FedbanditStoresOffline"}', value: 1}
           - {labels: '{alertname="FedbanditBudgetRunningOut"}', value: 1}
+          - {labels: '{alertname="FedbanditGrantsSuspended"}', value: 1}
           - {labels: '{alertname="FedbanditGatewayDown"}', value: 1}
           - {labels: '{alertname="FedbanditGatewayCertificateExpiring"}', value: 1}
   - name: no reachable replica is critical

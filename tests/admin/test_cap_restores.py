@@ -1,12 +1,16 @@
 """A print cap through repeated restores, counted from the decisions of real store clients on real replicas."""
 
+import re
 import shutil
 from pathlib import Path
 
 import pytest
 
+from fedbandit.coordinator.admin.schema import METRICS_PATH
+from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import STORES, run_chain, wait_for_sync
+from tests.admin.test_api import send_request
 from tests.admin.test_recovery import restore_backup
 from tests.waiting import wait_until
 
@@ -21,7 +25,12 @@ def print_quotas(chain):
         with chain.open_store(store_id, is_sealing=False) as store:
             wait_for_sync(store, lambda status: status.view_version and status.view_version.epoch == epoch)
             wait_until(lambda key=store_id: chain.admin.get_caps().claimed_store_count > list(STORES).index(key))
-    wait_until(lambda: (caps := chain.admin.get_caps()).is_suspended or caps.offers[0].granted_print_count == PRINT_CAP)
+    wait_until(
+        lambda: (
+            (caps := chain.admin.get_caps()).waiting_offer_ids
+            or caps.offers[0].granted_print_count == caps.offers[0].print_cap
+        )
+    )
     wait_until(lambda: not chain.admin.get_caps().unreleased_round_count)
     for store_id in list(STORES) * 2:  # Each start takes a new lease of 8 prints.
         with chain.open_store(store_id, is_sealing=False) as store:
@@ -58,3 +67,32 @@ def test_second_restore_does_not_trust_the_settings_of_a_restore_without_disks(t
             assert "add --forfeit" in chain.run_command("offers", "resume-caps", exit_code=1)
         chain.run_command("offers", "resume-caps", "--forfeit")
         assert print_quotas(chain) == 0
+
+
+def read_suspended_count(chain):
+    _, body = send_request(chain, METRICS_PATH, chain.run_command("token", "metrics").strip())
+    return float(re.search(rb"^fedbandit_offers_suspended (.+)$", body, re.MULTILINE)[1])
+
+
+@pytest.mark.slow
+def test_lost_offer_that_is_imported_after_the_forfeit_waits_visibly_for_its_confirmation(tmp_path):
+    def import_offer(print_cap):
+        change = UpsertOffers((Offer("apple", print_cap=print_cap),))
+        chain.admin.submit_change(change)  # changes.sqlite lacks a change of the API, as it does one of the pages.
+
+    backup_path = tmp_path / "old.backup"
+    with run_chain(tmp_path / "chain", offers=OFFERS[1:]) as chain:
+        chain.run_command("backup", "create", backup_path)
+        import_offer(PRINT_CAP)
+        assert print_quotas(chain) == PRINT_CAP
+        restore_chain(chain, backup_path, loses_disks=True)
+        assert "offers confirm-caps" in chain.run_command("offers", "resume-caps", "--forfeit")
+        import_offer(PRINT_CAP)
+        assert print_quotas(chain) == 0
+        assert "['apple']. Run `fedbandit offers confirm-caps" in chain.run_command("status")
+        wait_until(lambda: read_suspended_count(chain) == 1)
+        assert "--new or --repeated" in chain.run_command("offers", "confirm-caps", "apple", exit_code=1)
+        assert "confirm-caps" not in chain.run_command("offers", "confirm-caps", "--repeated", "apple", "--later")
+        wait_until(lambda: read_suspended_count(chain) == 0)
+        import_offer(PRINT_CAP + 3)
+        assert print_quotas(chain) == 3

@@ -57,7 +57,8 @@ def test_cap_reaches_connected_stores_and_holds_through_a_change_and_two_restore
         restore_after_loss(chain, backup_path, ["data", "settings.*"])
         assert "add --forfeit" in chain.run_command("offers", "resume-caps", exit_code=1)
         chain.run_command("offers", "resume-caps", "--forfeit")
-        import_cap(chain, 81)
+        assert "offers confirm-caps" in import_cap(chain, 81)
+        assert "Warning" not in chain.run_command("offers", "confirm-caps", "--new", "cheese")
         print_coupons(stores, 6)
         chain.run_command("offers", "caps", "--json", json_path := tmp_path / "caps.json")
         (offer,) = json.loads(json_path.read_text())["offers"]

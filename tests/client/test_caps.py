@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.coordinator.operator_changes.changes import (
+    ConfirmCaps,
     Enrolment,
     ResumeGrants,
     SetHoldout,
@@ -258,8 +259,12 @@ def restore_coordinator(chain, backup, *, keeps_settings):
         coordinator.apply_command(ReportSettings("replica", 1, copy))
     else:
         coordinator.apply_change(UpsertStores(tuple(map(create_enrolment, copy.accounts))))
+    epoch = coordinator.machine.state.version.epoch
+    coordinator.apply_change(ResumeGrants(epoch, forfeits_caps=not keeps_settings))
+    if not keeps_settings:
         chain.change_offer()
-    coordinator.apply_change(ResumeGrants(coordinator.machine.state.version.epoch, forfeits_caps=not keeps_settings))
+        chain.synchronize_stores()
+        coordinator.apply_change(ConfirmCaps(epoch, repeated_offer_ids=("apple",)))
 
 
 def create_enrolment(account):

@@ -219,6 +219,7 @@ class History:
 
     def resume_grants(self):
         self.run_command(changes.ResumeGrants(self.restored.state.version.epoch, forfeits_caps=True))
+        self.run_command(changes.ConfirmCaps(self.restored.state.version.epoch, includes_later_caps=True))
 
     def replace_aggregator(self):
         """A backup without the previous aggregator's last batch cannot recover it, so only a new one is kept."""

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 from fedbandit.admin.client import UnavailableError
-from fedbandit.coordinator.operator_changes.changes import ResumeGrants, UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import ConfirmCaps, ResumeGrants, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.refusals import RefusedError
 from tests.faults import agent_store, events
@@ -36,3 +36,6 @@ def raise_print_caps(system: System, round_number: int) -> None:
                 session.apply_change(ResumeGrants(report.epoch))
             except RefusedError:
                 session.apply_change(ResumeGrants(report.epoch, forfeits_caps=True))
+        if (report := session.client.get_caps()).loss_epoch:
+            offer_ids = tuple(offer.offer_id for offer in offers)
+            session.apply_change(ConfirmCaps(report.loss_epoch, (), offer_ids, includes_later_caps=True))

@@ -1,4 +1,4 @@
-"""fedbandit offers caps and resume-caps, and the warnings about caps."""
+"""fedbandit offers caps, resume-caps and confirm-caps, and the warnings about caps."""
 
 from pathlib import Path
 
@@ -9,12 +9,14 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.caps.report import CapsReport, OfferCaps
-from fedbandit.coordinator.operator_changes.changes import ResumeGrants
+from fedbandit.coordinator.operator_changes.changes import ConfirmCaps, ResumeGrants
+from fedbandit.protocol.errors import InputError
 
 SUSPENSION_WARNING = (
     "Warning: since the restore, stores get no new quotas of capped offers. Once every replica runs and all lost "
     "changes of offers are repeated, run `fedbandit offers resume-caps`."
 )
+MAX_NAMED_OFFER_COUNT = 20
 
 
 @click.command("caps")
@@ -32,7 +34,7 @@ def list_caps(session: AdminSession, json_path: Path | None) -> None:
     "--forfeit",
     "forfeits_caps",
     is_flag=True,
-    help="If the copies of settings.backup were lost or old: count every cap as granted. Raise it to print more.",
+    help="If the copies of settings.backup were lost or old: count every cap as granted. Others need confirm-caps.",
 )
 @session_option
 def resume_caps(forfeits_caps: bool, session: AdminSession) -> None:
@@ -45,10 +47,48 @@ def resume_caps(forfeits_caps: bool, session: AdminSession) -> None:
     _print_report(session.client.get_caps())
 
 
+@click.command("confirm-caps")
+@click.argument("offer_ids", nargs=-1)
+@click.option("--new", "is_new", is_flag=True, help="The part that is not granted is new budget, so grant it.")
+@click.option(
+    "--repeated",
+    "is_repeated",
+    is_flag=True,
+    help="The cap is back at its highest value from before the restore, so count it as granted.",
+)
+@click.option(
+    "--later",
+    "includes_later_caps",
+    is_flag=True,
+    help="No lost cap is left to repeat, so caps that are added or raised from now on need no confirmation.",
+)
+@session_option
+def confirm_caps(
+    offer_ids: tuple[str, ...], is_new: bool, is_repeated: bool, includes_later_caps: bool, session: AdminSession
+) -> None:
+    """Let offers get grants again after a restore that may have lost some.
+
+    An offer is confirmed once, and its cap can then be raised as usual. If the statement is wrong, a cap can be
+    exceeded.
+    """
+    if is_new + is_repeated != bool(offer_ids) or not (offer_ids or includes_later_caps):
+        raise InputError("give offer IDs with either --new or --repeated, or give --later")
+    new_ids, repeated_ids = (offer_ids, ()) if is_new else ((), offer_ids)
+    session.apply_change(ConfirmCaps(session.client.get_caps().loss_epoch, new_ids, repeated_ids, includes_later_caps))
+    _print_report(session.client.get_caps())
+
+
 def warn_about_suspended_grants(report: CapsReport) -> None:
     if report.offers and report.is_suspended:
         advice = " A store has quotas that the restore has lost, so that needs --forfeit." * report.has_lost_grants
         click.echo(SUSPENSION_WARNING + advice, err=True)
+    elif offer_ids := report.waiting_offer_ids:
+        click.echo(
+            f"Warning: a restore may have lost grants, so stores get no new quotas of {len(offer_ids):,} offers, such "
+            f"as {offer_ids[:MAX_NAMED_OFFER_COUNT]}. Run `fedbandit offers confirm-caps ID...`, with --repeated for a "
+            "cap from before the restore, or with --new.",
+            err=True,
+        )
 
 
 def _print_report(report: CapsReport) -> None:
@@ -59,4 +99,6 @@ def _print_report(report: CapsReport) -> None:
     )
     if report.unreleased_round_count:
         click.echo("The last grants wait for a majority's settings.backup. If that lasts, see `fedbandit status`.")
+    if report.loss_epoch and not report.is_suspended:
+        click.echo("Since the restore, a cap that is added or raised needs `fedbandit offers confirm-caps`.")
     warn_about_suspended_grants(report)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, add_date_options, add_flyer_options
-from fedbandit.cli.offer_caps import list_caps, resume_caps, warn_about_suspended_grants
+from fedbandit.cli.offer_caps import confirm_caps, list_caps, resume_caps, warn_about_suspended_grants
 from fedbandit.cli.offer_results import list_campaigns, rank_offers
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.cli.profile_warnings import warn_about_offers_without_stores, warn_about_time_zones
@@ -76,6 +76,7 @@ command.add_command(rank_offers)
 command.add_command(list_campaigns)
 command.add_command(list_caps)
 command.add_command(resume_caps)
+command.add_command(confirm_caps)
 
 
 @command.command("import")

@@ -63,6 +63,7 @@ class Scrape(Collector):
             ("settings_unsaved", "1 while the replica cannot write settings_path.", bool(replica.settings_error)),
             ("replaying_batches", "1 until the epoch has read the aggregator's batches.", replica.is_replaying_batches),
             ("offers_active", "Offers that can be shown now.", chain.active_offer_count),
+            ("offers_suspended", "Capped offers that get no grants since a restore.", chain.suspended_offer_count),
             ("stores_enrolled", "Enrolled stores, revoked ones included.", stores.enrolled_count),
             ("stores_revoked", "Stores without a valid token.", stores.revoked_count),
             ("stores_excluded", "Stores that the estimator ignores.", stores.excluded_count),

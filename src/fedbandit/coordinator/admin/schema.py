@@ -121,6 +121,8 @@ class ChainStatus(Body, frozen=True):
     default_budget: Budget | None = None
     """That of new stores."""
     cluster_version: int = 0
+    suspended_offer_count: int = 0
+    """The capped offers that do not get the rest of their caps, because a restore may have lost grants."""
 
 
 class StoreRecord(Body, frozen=True):

@@ -24,6 +24,7 @@ from fedbandit.coordinator.admin.schema import (
     StoresQuery,
     StoreSummary,
 )
+from fedbandit.coordinator.caps.suspension import list_waiting_offer_ids
 from fedbandit.coordinator.estimates.publisher import is_estimator_needed
 from fedbandit.coordinator.holdout.assignment import uses_existing_system
 from fedbandit.coordinator.state.account_table import AccountTable
@@ -204,6 +205,7 @@ async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) 
         uncounted_resend_count=state.aggregation.uncounted_resend_count,
         default_budget=get_default_budget(state),
         cluster_version=state.cluster_version,
+        suspended_offer_count=len(list_waiting_offer_ids(state)),
         stores=await _summarize_stores(state),
     )
 

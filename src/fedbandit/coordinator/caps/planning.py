@@ -24,10 +24,11 @@ from fedbandit.coordinator.caps.records import (
     OfferGrant,
     ReclaimQuotas,
     Round,
+    get_caps,
     pack_mask,
     unpack_mask,
 )
-from fedbandit.coordinator.caps.transitions import get_caps, is_granting_suspended
+from fedbandit.coordinator.caps.suspension import is_offer_suspended
 from fedbandit.coordinator.holdout.assignment import uses_existing_system
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.learning import quotas as schedule
@@ -58,7 +59,7 @@ class _DueTranche(NamedTuple):
 def plan_grants(state: CoordinatorState) -> Iterator[GrantRound | ReclaimQuotas | None]:
     """End after at most one command. An offer's life starts no earlier than the chain's first claim."""
     quotas, epoch = state.quotas, state.version.epoch
-    if not quotas.reports or is_granting_suspended(state) or state.logged_time.is_provisional:
+    if not quotas.reports or state.logged_time.is_provisional:
         return
     tranches = _list_tranches(state, 1.0)
     final_numbers = {each.offer.number for each in tranches if each.is_final}
@@ -99,6 +100,8 @@ def _list_tranches(state: CoordinatorState, time_factor: float) -> list[_DueTran
     fixed_end_s = _find_fixed_end_s([offer for offer in offers if offer.offer_id in fixed_ids], now_s)
     for offer in offers:
         if not offer.has_cap or offer.is_paused or (offer.end_s or math.inf) <= now_s:
+            continue
+        if is_offer_suspended(state, offer.offer_id):
             continue
         start_s, end_s = catalogue.get_cap_period(offer)
         if offer.start_s - now_s > schedule.LEAD_TIME_S * time_factor:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.learning.quotas import LEAD_TIME_S
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.quotas import HOLDER_ID_BYTES, MAX_RATE_CLASS, QuotaCursor, QuotaHolder
 
 TRANCHE_ROW = np.dtype(
@@ -36,7 +37,7 @@ BATCH_FACTOR = 1.5
 MAX_LEAD_TIME_S = BATCH_FACTOR * LEAD_TIME_S
 
 GrantStatus = Literal["active", "suspended", "forfeited"]
-"""A restore suspends grants. `forfeited` is active, after the operator has written off what the restore lost."""
+"""A restore suspends grants. Once it is `forfeited`, only the offers of `CapConfirmations` get them."""
 
 
 class OfferGrant(NamedTuple):
@@ -51,6 +52,16 @@ class OfferGrant(NamedTuple):
         return OfferGrant(
             max(self.print_count, print_count), max(self.redemption_count, redemption_count), self.first_ms
         )
+
+
+class CapConfirmations(msgspec.Struct, frozen=True):
+    """The operator's statements about restores that lost grants. Each value is the epoch that such a restore began."""
+
+    forfeit_epoch: int = 0
+    offer_epochs: dict[str, int] = {}
+    """By offer ID. Its `OfferGrant` covers all that it was granted before that epoch."""
+    later_caps_epoch: int = 0
+    """The same for every offer."""
 
 
 class Round(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -133,6 +144,11 @@ class ReclaimQuotas(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=
     mask: bytes
     counts: list[tuple[int, int]]
     """The sums of their prints and redemptions, by tranche."""
+
+
+def get_caps(offer: Offer) -> tuple[int, int]:
+    """Return the print cap and the redemption cap, each 0 if there is none."""
+    return offer.print_cap or 0, offer.redemption_cap or 0
 
 
 def encode_report(holder: QuotaHolder) -> int:

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from fedbandit.coordinator.caps.records import OfferGrant
-from fedbandit.coordinator.caps.transitions import is_granting_suspended
+from fedbandit.coordinator.caps.suspension import get_loss_epoch, is_granting_suspended, list_waiting_offer_ids
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 
 CAPS_PATH = "/admin/v2/caps"
@@ -31,6 +31,10 @@ class CapsReport(msgspec.Struct, frozen=True):
     """Whether a store has received quotas that no surviving copy of the settings records."""
     unreleased_round_count: int
     """Stores receive a round of quotas only once it is in the settings.backup of a majority."""
+    loss_epoch: int
+    """The epoch whose restore may have lost grants, for the change `confirm_caps`. 0 if no offer needs that."""
+    waiting_offer_ids: list[str]
+    """The offers that do not get the rest of their caps because of that restore."""
 
 
 def build_caps_report(state: CoordinatorState) -> CapsReport:
@@ -51,4 +55,6 @@ def build_caps_report(state: CoordinatorState) -> CapsReport:
         is_granting_suspended(state),
         quotas.has_lost_rounds,
         quotas.round_count - quotas.released_count,
+        get_loss_epoch(state),
+        list_waiting_offer_ids(state),
     )

@@ -14,8 +14,10 @@ from fedbandit.coordinator.caps.records import (
     ReclaimQuotas,
     Round,
     encode_report,
+    get_caps,
     unpack_mask,
 )
+from fedbandit.coordinator.caps.suspension import is_granting_suspended, is_offer_suspended, merge_confirmations
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
@@ -63,11 +65,6 @@ def record_mirrored_rounds(state: CoordinatorState, replica_name: str, round_cou
         state.record_settings_change(())  # It ends the holds.
 
 
-def is_granting_suspended(state: CoordinatorState) -> bool:
-    """A store that has seen a lost round refutes the operator's statement that none is lost."""
-    return state.grant_status == "suspended" or (state.grant_status == "active" and state.quotas.has_lost_rounds)
-
-
 def list_round_counts(state: CoordinatorState) -> dict[int, int]:
     quotas = state.quotas
     return quotas.earlier_round_counts | ({state.version.epoch: quotas.round_count} if quotas.round_count else {})
@@ -92,27 +89,17 @@ def suspend_grants(state: CoordinatorState) -> None:
     state.quotas, state.grant_status = QuotaState(earlier_round_counts=list_round_counts(state)), "suspended"
 
 
-def merge_grants(state: CoordinatorState, grants: Mapping[str, OfferGrant], round_counts: Mapping[int, int]) -> None:
+def merge_grants(state: CoordinatorState, settings: Settings) -> None:
     """Include what a copy of the settings has recorded."""
     merged, counts = state.offer_grants.copy(), state.quotas.earlier_round_counts
-    for offer_id, grant in grants.items():
+    for offer_id, grant in settings.offer_grants.items():
         if offer_id in state.offer_numbers:
             own = merged.get(offer_id, grant)
             merged[offer_id] = own.raise_counts(*grant[:2])._replace(first_ms=min(own.first_ms, grant.first_ms))
-    state.offer_grants = merged
-    for epoch, count in round_counts.items():
+    state.offer_grants, state.cap_confirmations = merged, merge_confirmations(state, settings.cap_confirmations)
+    for epoch, count in settings.round_counts.items():
         if epoch != state.version.epoch:
             counts[epoch] = max(count, counts.get(epoch, 0))
-
-
-def forfeit_caps(state: CoordinatorState) -> dict[str, OfferGrant]:
-    """Return the grants with every listed cap counted as wholly granted."""
-    grants = state.offer_grants.copy()
-    for offer in state.catalogue.offers:
-        if offer.has_cap:
-            old = grants.get(offer.offer_id, OfferGrant(first_ms=state.time_ms))
-            grants[offer.offer_id] = old.raise_counts(*get_caps(offer))
-    return grants
 
 
 def check_lowered_caps(state: CoordinatorState, offers: Iterable[Offer], listed: Mapping[str, Offer]) -> None:
@@ -150,11 +137,6 @@ def check_new_period(state: CoordinatorState, offer: Offer, listed: Offer | None
             )
 
 
-def get_caps(offer: Offer) -> tuple[int, int]:
-    """Return the print cap and the redemption cap, each 0 if there is none."""
-    return offer.print_cap or 0, offer.redemption_cap or 0
-
-
 def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
     if not isinstance(account := check_claim(state, claim), Account):
         return
@@ -180,12 +162,12 @@ def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
 
 def _apply_round(state: CoordinatorState, new_round: Round) -> None:
     quotas = state.quotas
-    if new_round.number != quotas.round_count + 1 or is_granting_suspended(state):
+    if new_round.number != quotas.round_count + 1:
         return
     offers = {offer.number: offer for offer in state.catalogue.offers if offer.has_cap}
     grants, rows = state.offer_grants.copy(), new_round.rows
     for number, counts in zip(rows["offer_number"].tolist(), rows["counts"].tolist(), strict=True):
-        if (offer := offers.get(number)) is None:
+        if (offer := offers.get(number)) is None or is_offer_suspended(state, offer.offer_id):
             return
         old = grants.get(offer.offer_id, OfferGrant(first_ms=state.time_ms))
         grant = grants[offer.offer_id] = OfferGrant(old[0] + counts[0], old[1] + counts[1], old.first_ms)

@@ -4,6 +4,7 @@ import itertools
 
 import msgspec
 
+from fedbandit.coordinator.caps.suspension import check_confirmation
 from fedbandit.coordinator.caps.transitions import check_new_period
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict
@@ -52,6 +53,8 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
         _check_surviving_copies(state)
     elif isinstance(change, changes.ResumeGrants) and state.recovery is None:
         raise InputError("the chain has never been restored, so no grant is lost, and --forfeit would waste every cap")
+    elif isinstance(change, changes.ConfirmCaps):
+        check_confirmation(state, change)
     elif isinstance(change, changes.AddUser | changes.RemoveUser):
         check_user_change(state, change)
     elif isinstance(change, changes.UpsertStores) and change.profiles:

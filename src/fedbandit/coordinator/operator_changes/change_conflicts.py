@@ -73,7 +73,7 @@ def _list_stripes(change: Change) -> Iterable[int]:
             return _OFFER_STRIPES if change.retires_others else _hash_ids(offer_ids, _OFFER_STRIPES)
         case changes.UpdateOffers() | changes.RetireOffers():
             return _hash_ids(change.offer_ids, _OFFER_STRIPES)
-        case changes.ResumeGrants():
+        case changes.ResumeGrants() | changes.ConfirmCaps():
             return _OFFER_STRIPES
         case changes.UpsertStores():
             return _hash_ids((enrolment.store_id for enrolment in change.stores), _STORE_STRIPES)

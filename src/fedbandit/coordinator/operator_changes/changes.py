@@ -153,7 +153,20 @@ class ResumeGrants(OperatorChange, frozen=True, tag="resume_grants"):
     epoch: Count
     """It resumes grants only in this epoch, so that repeating it after another restore does not."""
     forfeits_caps: bool = False
-    """If they may be incomplete: every listed cap first counts as wholly granted."""
+    """If they may be incomplete: every listed cap counts as wholly granted, and any other waits for `ConfirmCaps`."""
+
+
+class ConfirmCaps(OperatorChange, frozen=True, tag="confirm_caps"):
+    """Lets single offers get grants again after a restore that may have lost some."""
+
+    loss_epoch: Count
+    """That of the report on the caps. The change says nothing about a later restore."""
+    new_offer_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_OFFER_COUNT)] = ()
+    """What the report does not show as granted was not part of their caps before the restore."""
+    repeated_offer_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_OFFER_COUNT)] = ()
+    """Their caps are at least those from before the restore, and count as wholly granted."""
+    includes_later_caps: bool = False
+    """No lost cap is left to repeat, so every cap that is added or raised from now on is new."""
 
 
 class SetAggregator(OperatorChange, frozen=True, tag="set_aggregator"):
@@ -220,6 +233,7 @@ Change = (
     | SetAdminToken
     | ConfirmNewStores
     | ResumeGrants
+    | ConfirmCaps
     | SetAggregator
     | SetDefaultBudget
     | SetTime

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.differences import Origin, build_entry
 from fedbandit.coordinator.audit.trail import add_entry
-from fedbandit.coordinator.caps.records import GrantStatus, OfferGrant
-from fedbandit.coordinator.caps.transitions import check_lowered_caps, forfeit_caps
+from fedbandit.coordinator.caps.records import CapConfirmations, GrantStatus, OfferGrant
+from fedbandit.coordinator.caps.suspension import forfeit_caps, merge_confirmations
+from fedbandit.coordinator.caps.transitions import check_lowered_caps
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict, record_stripes
@@ -67,6 +68,7 @@ class Plan:
     cluster_version: int | None = None
     offer_grants: dict[str, OfferGrant] | None = None
     grant_status: GrantStatus | None = None
+    cap_confirmations: CapConfirmations | None = None
 
 
 def apply_operator_command(state: CoordinatorState, command: ApplyChange) -> None:
@@ -161,6 +163,8 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
         state.offer_grants = plan.offer_grants
     if plan.grant_status is not None:
         state.grant_status = plan.grant_status
+    if plan.cap_confirmations is not None:
+        state.cap_confirmations = plan.cap_confirmations
     if plan.store_urls is not None:
         state.store_urls = plan.store_urls
     if plan.default_budget is not None:
@@ -280,6 +284,8 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             )
         case changes.ResumeGrants():
             return _plan_resumption(state, change)
+        case changes.ConfirmCaps():
+            return _plan_confirmation(state, change, listed)
         case changes.SetAggregator():
             return _plan_aggregator(state, change)
         case changes.SetGateway():
@@ -423,13 +429,28 @@ def _plan_holdout(state: CoordinatorState, change: changes.SetHoldout) -> Plan:
 
 
 def _plan_resumption(state: CoordinatorState, change: changes.ResumeGrants) -> Plan:
-    status, grants = state.grant_status, forfeit_caps(state) if change.forfeits_caps else state.offer_grants
+    status, grants, confirmations = state.grant_status, state.offer_grants, state.cap_confirmations
+    if change.forfeits_caps:
+        epoch, confirmed_epochs = min(change.epoch, state.version.epoch), confirmations.offer_epochs
+        offers = (offer for offer in state.catalogue.offers if confirmed_epochs.get(offer.offer_id, 0) < epoch)
+        grants, confirmations = forfeit_caps(state, offers), merge_confirmations(state, CapConfirmations(epoch))
     if change.epoch == state.version.epoch and status != "forfeited":
         status = "forfeited" if change.forfeits_caps else "active"
         if status == "active" and state.quotas.has_lost_rounds:
             raise InputError("a store has received quotas that the restore has lost; add --forfeit")
     summary = _count_changes([((state.grant_status, state.offer_grants), (status, grants))])
-    return Plan(summary, offer_grants=grants, grant_status=status)
+    return Plan(summary, offer_grants=grants, grant_status=status, cap_confirmations=confirmations)
+
+
+def _plan_confirmation(state: CoordinatorState, change: changes.ConfirmCaps, listed: Mapping[str, Offer]) -> Plan:
+    epochs = dict.fromkeys((*change.new_offer_ids, *change.repeated_offer_ids), change.loss_epoch)
+    for offer_id in epochs:
+        _get_existing(listed, "offer_id", offer_id)
+    grants = forfeit_caps(state, map(listed.__getitem__, change.repeated_offer_ids))
+    later_caps_epoch = change.loss_epoch if change.includes_later_caps else 0
+    confirmations = merge_confirmations(state, CapConfirmations(0, epochs, later_caps_epoch))
+    summary = _count_changes([((state.offer_grants, state.cap_confirmations), (grants, confirmations))])
+    return Plan(summary, offer_grants=grants, cap_confirmations=confirmations)
 
 
 def _plan_aggregator(state: CoordinatorState, change: changes.SetAggregator) -> Plan:

@@ -105,6 +105,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         offer_grants=state.offer_grants,
         round_counts=list_round_counts(state),
         grant_copy_names=list_copy_names(state),
+        cap_confirmations=state.cap_confirmations,
     )
 
 
@@ -170,7 +171,7 @@ def merge_settings(
     _merge_store_records(state, recovery, settings, current)
     state.past_segment_limits = segment_limits  # `write_plan` has dated the copy's changes as new ones.
     _merge_segment_limits(state, settings)
-    merge_grants(state, settings.offer_grants, settings.round_counts)
+    merge_grants(state, settings)
     state.offer_archive.add_hashes(settings.archived_id_hashes)
     results = settings.results
     if settings.time_correction_number < state.logged_time.correction_number:  # Every later copy has priority.

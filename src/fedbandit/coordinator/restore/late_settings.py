@@ -276,8 +276,8 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
             pass  # Each `UserRecord` has its own position.
         case changes.FinalizeUpgrade():
             pass  # The highest version wins.
-        case changes.ResumeGrants():
-            pass  # The highest grants win, and each epoch starts suspended.
+        case changes.ResumeGrants() | changes.ConfirmCaps():
+            pass  # The highest grants and confirmations win, and each epoch starts suspended.
         case changes.SetTime():
             pass  # Logged time is no setting.
         case _:

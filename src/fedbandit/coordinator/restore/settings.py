@@ -6,7 +6,7 @@ from typing import Self
 import msgspec
 
 from fedbandit.coordinator.audit.trail import AuditTrail
-from fedbandit.coordinator.caps.records import OfferGrant
+from fedbandit.coordinator.caps.records import CapConfirmations, OfferGrant
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
@@ -66,6 +66,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     """By epoch, the rounds of tranches that `offer_grants` includes."""
     grant_copy_names: tuple[str, ...] | None = None
     """While grants are suspended, the replicas for whose earlier copies this one can stand in."""
+    cap_confirmations: CapConfirmations = CapConfirmations()
 
     @property
     def last_change(self) -> ChangePosition:

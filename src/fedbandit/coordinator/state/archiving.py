@@ -3,6 +3,8 @@
 An increment that names an archived offer gives it a new number and a new row in the totals, until a later pass.
 """
 
+from msgspec.structs import replace
+
 from fedbandit.coordinator.results.periods import DAY_MS
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.offer_archive import fold_totals
@@ -52,6 +54,10 @@ def _remove_offers(state: CoordinatorState, offer_ids: list[str]) -> None:
         del state.offer_archive.retirements_ms[offer_id]
     if not state.offer_grants.keys().isdisjoint(offer_ids):
         state.offer_grants = {key: each for key, each in state.offer_grants.items() if key in state.offer_numbers}
+    confirmed_epochs = {
+        key: each for key, each in state.cap_confirmations.offer_epochs.items() if key in state.offer_numbers
+    }
+    state.cap_confirmations = replace(state.cap_confirmations, offer_epochs=confirmed_epochs)
     state.offer_archive.freed_count += len(offer_ids)
     state.offer_archive.add_ids(offer_ids)
     # The group "listing" stays, or a late copy of the settings would undo the retirement.

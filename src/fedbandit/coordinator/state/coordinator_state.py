@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from fedbandit.coordinator.audit.trail import AuditTrail
-from fedbandit.coordinator.caps.records import GrantStatus, OfferGrant, QuotaState
+from fedbandit.coordinator.caps.records import CapConfirmations, GrantStatus, OfferGrant, QuotaState
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
@@ -234,6 +234,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     offer_grants: dict[str, OfferGrant] = {}
     """By ID, until the offer is archived. It is replaced, never mutated."""
     grant_status: GrantStatus = "active"
+    cap_confirmations: CapConfirmations = CapConfirmations()
     quotas: QuotaState = msgspec.field(default_factory=QuotaState)
 
     merged_count: int = 0
