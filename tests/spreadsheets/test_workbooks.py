@@ -67,7 +67,7 @@ def to_time_s(*parts):
         ("name", "=1+1", "name", "=1+1"),
         ("name", True, "name", "TRUE"),
         ("value", 1.234, "value", 1.234),
-        ("value", Styled(1.234, '#,##0.00 "%€"'), "value", 1.234),
+        ("value", Styled(1.234, '#,##0.00 "€"'), "value", 1.234),
         ("value", 0.1 + 0.2, "value", 0.3),
         ("value", "1,50 €", "value", 1.5),
         ("value", Formula("=1+1.5", 2.5), "value", 2.5),

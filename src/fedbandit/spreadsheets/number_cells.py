@@ -23,6 +23,14 @@ _UNIT_SECONDS = {
     ]
     for name in names
 }
+_COUNT_UNIT = re.compile("x|\u00d7|pcs?|pieces|units|coupons|prints|redemptions|stk?|st\u00fcck|stuks|pz|uds|szt")
+_CURRENCY_NAME = re.compile(
+    "aed|ars|aud|bgn|brl|cad|chf|clp|cny|cop|czk|dkk|egp|eur|gbp|hkd|huf|idr|ils|inr|isk|jpy|krw|mxn|myr|ngn|nok|nzd|"
+    "pen|php|pln|ron|rsd|rub|sar|sek|sgd|thb|try|twd|uah|usd|vnd|zar|euros?|dollars|s?fr|kr|ft|lei|rm|rp|rs|tl|"
+    "z\u0142|k\u010d|\u043b\u0432|\u0433\u0440\u043d|\u0440\u0443\u0431|\u5186|\u5143|\uc6d0"
+)
+_DOLLAR_PREFIX = re.compile(r"\A(?:A|AU|C|CA|HK|MX|NT|NZ|R|S|US)(?=\$)")
+GENERIC_CURRENCY_SIGN = "\u00a4"
 
 
 class NumberText(str):
@@ -43,14 +51,20 @@ class AmountParser:
         self._proven_marks = {mark for readings in all_readings if len(readings) == 1 for mark in readings}
 
     def parse_amount(self, text: str) -> float:
-        symbol, number_text = (text.unit, text) if isinstance(text, NumberText) else _split_currency_symbol(text)
+        is_number = isinstance(text, NumberText)
+        symbol, number_text = _split_currency_symbol(
+            _DOLLAR_PREFIX.sub("", text.unit) if isinstance(text, NumberText) else text
+        )
         if symbol in _SUBUNIT_SYMBOLS:
             raise ValueError("is in a currency's subunit; write it in the main unit, like 0.95")
-        if isinstance(text, NumberText):
-            return float(text)
+        if is_number:
+            _check_unit(text, _CURRENCY_NAME, number_text)
+            symbol = symbol.replace(GENERIC_CURRENCY_SIGN, "")
         self._currency_symbol = self._currency_symbol or symbol
         if symbol not in ("", self._currency_symbol):
             raise ValueError(f"is not in {self._currency_symbol} like an earlier row; use one currency")
+        if is_number:
+            return float(text)
         readings = _get_readings(number_text)
         if not readings:
             raise ValueError("is not a number; write it like 1.80")
@@ -72,6 +86,7 @@ def parse_rate(text: str) -> float:
     """Parse a fraction or a percentage. Neither has thousands, so either mark is the decimal one."""
     if isinstance(text, NumberText) and text.unit == "%":
         text += "%"
+    _check_unit(text, None)
     match = re.fullmatch(r"(\d+|\d*[.,]\d+) ?(%?)", text)
     rate = float(match[1].replace(",", ".") + ("e-2" if match[2] else "")) if match else 0.0
     if not 0 < rate < 1:
@@ -87,6 +102,7 @@ def remove_grouping(text: str) -> str:
 
 def parse_count(text: str) -> int:
     """A count has no fraction, so a separator before three digits groups thousands. Spreadsheets append ".00"."""
+    _check_unit(text, _COUNT_UNIT)
     has_fraction = isinstance(text, NumberText) and "." in text
     if not has_fraction and (match := _COUNT_PATTERN.fullmatch(text.translate(_FULL_WIDTH_MARKS))):
         return int(match[1].replace(match[2] or ",", ""))
@@ -101,6 +117,17 @@ def parse_duration_s(text: str) -> float:
     if not match or match[2] not in _UNIT_SECONDS:
         raise ValueError("is not a duration; write whole seconds (30), or a whole number with a unit (15min, 2h, 7d)")
     return float(int(match[1]) * _UNIT_SECONDS[match[2]])
+
+
+def _check_unit(text: str, known_name: re.Pattern[str] | None, name: str | None = None) -> None:
+    """An unknown unit can be a multiplier or a subunit, like "k" or "ct". `name` is it without a currency symbol."""
+    if isinstance(text, NumberText):
+        name = text.unit if name is None else name
+        if name and not (known_name and known_name.fullmatch(name.casefold().removesuffix("."))):
+            raise ValueError(
+                f"is displayed with the unknown unit {text.unit!r:.40}; enter the full value, and format it as a "
+                "plain number"
+            )
 
 
 def _split_currency_symbol(text: str) -> tuple[str, str]:

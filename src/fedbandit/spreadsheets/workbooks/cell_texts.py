@@ -11,16 +11,12 @@ from decimal import Decimal
 
 from fedbandit.spreadsheets.number_cells import NumberText
 from fedbandit.spreadsheets.table import ERROR_CELL_REASON, Column, InvalidText, normalize_cell
+from fedbandit.spreadsheets.workbooks.number_formats import FORMAT_LITERAL, parse_unit, select_section
 from fedbandit.spreadsheets.workbooks.sheets import Cell
 
 DIGIT_COUNT = 15
 """The significant digits that spreadsheet programs keep of an entered number."""
 
-_FORMAT_LITERAL = re.compile(r'"[^"]*"|\[[^\]]*\]|[\\_*].')
-_FORMAT_TOKEN = re.compile(
-    r'"([^"]*)"|\\(.)|\[(?:\$([^\]-]*))?[^\]]*\]|[_*].|general|e[+-]|[0#?.,@]|;.*|(.)', re.IGNORECASE
-)
-"""The groups have the text that is displayed beside a positive number."""
 _PADDED_FORMAT = re.compile(r"(0+)(?:\.(0+))?")
 _ESCAPED_CONTROL_CHARACTER = re.compile(r"_x(00[01][0-9A-Fa-f])_")
 _TEXT_ADVICE = "format the column as text and enter it again"
@@ -53,7 +49,7 @@ def format_covered_cell(column_name: str) -> str:
 def _format_datetime(value: datetime, number_format: str) -> str:
     """Midnight is a date without a time, unless the cell displays the time. An `end` then includes the whole day."""
     rounded = (min(value, datetime.max - timedelta(seconds=1)) + timedelta(seconds=0.5)).replace(microsecond=0)
-    has_time = rounded.time() != time() or "h" in _FORMAT_LITERAL.sub("", number_format).lower()
+    has_time = rounded.time() != time() or "h" in FORMAT_LITERAL.sub("", number_format).lower()
     return rounded.isoformat(" ") if has_time else rounded.date().isoformat()
 
 
@@ -61,11 +57,15 @@ def _format_number(value: float, number_format: str, column: Column) -> str:
     number = Decimal(f"{Decimal(value):.{DIGIT_COUNT}g}").normalize()
     if not math.isfinite(number):
         return _mark_invalid(str(number), ERROR_CELL_REASON)
-    if "%" in _FORMAT_LITERAL.sub("", number_format):
+    section = select_section(number_format, number)
+    if "%" in FORMAT_LITERAL.sub("", section):
         return f"{number.scaleb(2):f}%"
     if column.is_numeric or column.is_date:
         text = NumberText(f"{number:f}")
-        text.unit = "".join(map("".join, _FORMAT_TOKEN.findall(number_format))).strip()
+        try:
+            text.unit = parse_unit(section)
+        except ValueError as error:
+            return _mark_invalid(text, str(error))
         return text
     if number.adjusted() >= DIGIT_COUNT:
         return _mark_invalid(f"{number:E}", f"was rounded by the spreadsheet program; {_TEXT_ADVICE}")

@@ -1,0 +1,66 @@
+"""Finds what a workbook's number format displays beside a number, and whether it scales that number."""
+
+import operator
+import re
+import unicodedata
+from decimal import Decimal
+
+from fedbandit.spreadsheets.number_cells import GENERIC_CURRENCY_SIGN
+
+FORMAT_LITERAL = re.compile(r'"[^"]*"|\[[^\]]*\]|[\\_*].')
+_SECTION_SEPARATOR = re.compile(f"{FORMAT_LITERAL.pattern}|(;)")
+_CONDITION = re.compile(r"\[(<=|>=|<>|<|>|=) *(-?\d{1,30}(?:\.\d{1,30})?)\]")
+_COMPARISONS = {
+    "<=": operator.le,
+    ">=": operator.ge,
+    "<>": operator.ne,
+    "<": operator.lt,
+    ">": operator.gt,
+    "=": operator.eq,
+}
+_TOKEN = re.compile(r'"([^"]*)"|\\(.)|\[(?:\$([^\]-]*))?[^\]]*\]|[_*].|general|e[+-]|[0#?.,@]|(.)', re.IGNORECASE)
+"""The groups have the displayed text. The third is a currency."""
+_SCALING_COMMAS = re.compile(r"[0#?]\.?(,+)(?![0#?,])")
+"""Each divides the displayed number by 1,000."""
+_MULTIPLIERS = {
+    1: re.compile(r"\b(k|tsd|thousand)\b\.?", re.IGNORECASE),
+    2: re.compile(r"\b(m|mn|mio|million)\b\.?", re.IGNORECASE),
+}
+"""By the number of scaling commas, the words that make up for them."""
+
+
+def select_section(number_format: str, number: Decimal) -> str:
+    """Return the part of `number_format` that displays `number`."""
+    ends = [match.start() for match in _SECTION_SEPARATOR.finditer(number_format) if match[1]]
+    sections = [number_format[start + 1 : end] for start, end in zip([-1, *ends], [*ends, None], strict=True)][:3]
+    conditions = list(map(_CONDITION.search, sections))
+    if not any(conditions):
+        index = 0 if number > 0 else 1 if number < 0 else 2
+        return sections[index if index < len(sections) and "@" not in sections[index] else 0]
+    for section, condition in zip(sections, conditions, strict=True):
+        if condition is None or _COMPARISONS[condition[1]](number, Decimal(condition[2])):
+            return section
+    return ""
+
+
+def parse_unit(section: str) -> str:
+    """Return the stored number's unit. Raises `ValueError` if `section` scales it without a matching multiplier."""
+    parts = (
+        quoted + escaped + _get_sign(currency) + plain for quoted, escaped, currency, plain in _TOKEN.findall(section)
+    )
+    unit = "".join(parts)
+    if comma_count := sum(map(len, _SCALING_COMMAS.findall(FORMAT_LITERAL.sub("", section)))):
+        multiplier = _MULTIPLIERS.get(comma_count)
+        unit, match_count = multiplier.subn("", unit) if multiplier else (unit, 0)
+        if match_count != 1:
+            raise ValueError(
+                f"has the number format {section!r:.40}, which divides it by {1000**comma_count:,}; "
+                "format it as a plain number, and check its value"
+            )
+    return " ".join(unit.split()).strip(" +-()")
+
+
+def _get_sign(currency: str) -> str:
+    """A name such as "kr" becomes the generic sign, because the format has declared it as a currency."""
+    has_sign = any(unicodedata.category(character) == "Sc" for character in currency)
+    return currency if has_sign or not currency else GENERIC_CURRENCY_SIGN
