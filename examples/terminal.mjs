@@ -422,7 +422,7 @@ async function writeAtomically(path, text) {
   if (process.platform !== "win32") await syncFile(dirname(path), "r");
 }
 
-if (process.argv[1] && fs.realpathSync(process.argv[1]) === fileURLToPath(import.meta.url)) {
+if (fs.existsSync(process.argv[1] ?? "") && fs.realpathSync(process.argv[1]) === fileURLToPath(import.meta.url)) {
   const [url, statePath, blocklistPath] = process.argv.slice(2);
   const terminal = new Terminal({ url, statePath, blocklistPath });
   await terminal.synchronizeAgent();

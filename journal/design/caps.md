@@ -27,7 +27,7 @@ prints ≤ leases ≤ the quotas that holders received ≤ `offer_grants` ≤ th
    and logs the exact sum. A round freezes the weights (a byte a store) and who takes part (a bit a store for each distinct limit).
 3. **Each quota has one holder.** A state directory draws a holder ID, and a claim logs it before a reply carries a quota. A later holder
    gets only the rounds that were unreleased at its claim. The store adds a round once, because its cursor is in the record with the quotas.
-4. **Leases ≤ quotas,** in every record. A record takes effect after its fsync and after the old marker's deletion. So the only record
+4. **Leases ≤ quotas,** in every record. A record takes effect after its fsync and after the old marker's deletion. Its own marker is synced first, or a power loss could make it look like a copy. So the only record
    that passes as the original covers all prints.
 5. **A restore** starts without rounds and holders, so nothing of the old epoch is served again. A round is released only once a majority's
    `settings.backup` has its totals. Grants stay suspended until the operator says whether those copies were current.
@@ -57,6 +57,9 @@ Rejected without building:
 - **Naming the holder in every request.** It takes all downloads off the core's columnar path. A request has only the cursor, which stores share.
   A reply says `lacks_quotas`, and the store then asks once with its holder.
 - **Sub-leases for offline terminals.** A terminal has no copy detector, and its state file is optional.
+- **Surviving `chmod` and `chown`** by the marker's birth time instead of its change time. A marker that a backup has linked or moved keeps its inode
+  and birth time, so an old state would print its quota again, and release its shared decisions twice. Python also has no `statx`, and some file
+  systems have no birth time. Excusing a changed mode or owner fails too: a restore can change those and reuse the inode, and `chown` to the same owner changes neither.
 - **Charging a restart for the time since its last record,** against snapshots of the machine. It would tax every store that is off at night.
 
 ## Privacy argument

@@ -1,5 +1,8 @@
 """What a store keeps of its quotas through ordinary operations."""
 
+import os
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -78,14 +81,20 @@ def test_print_cap_is_delivered_beside_a_redemption_cap_below_the_number_of_stor
     assert print_count == 24
 
 
-@pytest.mark.xfail(strict=True, reason="chmod changes the marker's change time, so the state counts as a copy")
-def test_quota_survives_a_recursive_chmod(tmp_path):
+@pytest.mark.parametrize("keep_marker", [os.link, os.rename])
+def test_old_state_forfeits_its_quota_although_its_marker_keeps_inode_and_birth_time(tmp_path, keep_marker):
+    """Only the change time shows this restore, so a `chmod`, which also changes it, must forfeit the quota too."""
     chain = Chain(tmp_path)
     (store,) = chain.stores
-    store.client.close()
-    for path in store.directory.iterdir():
-        change_time_ns = path.stat().st_ctime_ns
-        wait_until(lambda path=path, old_ns=change_time_ns: path.chmod(0o700) or path.stat().st_ctime_ns > old_ns)
+    backup = shutil.copytree(store.directory, tmp_path / "backup", ignore=shutil.ignore_patterns("marker-*"))
+    (marker_path,) = store.directory.glob("marker-*")
+    change_time_ns = marker_path.stat().st_ctime_ns
+    wait_until(lambda: tmp_path.touch() or tmp_path.stat().st_ctime_ns > change_time_ns)
+    keep_marker(marker_path, backup / marker_path.name)
+    chain.serve_all()
+    store.crash_client()
+    shutil.rmtree(store.directory)
+    backup.rename(store.directory)
     store.start_client()
     chain.serve_all()
     assert chain.print_count == 194

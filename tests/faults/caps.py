@@ -16,8 +16,9 @@ PRINTS_PER_STORE_AND_ROUND, TERMINAL_PRINTS_PER_ROUND = 200, 60
 """They last a few seconds, because no other offer is worth as much."""
 
 
-def raise_print_caps(system: System, round_number: int) -> None:
+def raise_print_caps(system: System) -> None:
     """Also resume the grants after a restore, as docs/caps.md says."""
+    round_number = next(system.cap_round_numbers)
     store_ids = tuple(store.store_id for store in system.fleet.stores)
     limits = [(CAPPED_OFFER_ID, store_ids, PRINTS_PER_STORE_AND_ROUND * len(store_ids))]
     if system.agent_store is not None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import enum
+import itertools
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -49,6 +50,7 @@ class System:
     """Those that the current round has injected so far."""
     deferred_repairs: list[Callable[[], None]] = field(default_factory=list)
     """They need a quorum, and run once every fault of the round is healed."""
+    cap_round_numbers: Iterator[int] = field(default_factory=lambda: itertools.count(1))
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,6 @@
 """A fault run: stores under load, rounds of faults, and a history."""
 
 import contextlib
-import itertools
 import os
 import time
 from collections.abc import Collection, Iterator, Sequence
@@ -163,10 +162,10 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
         create_backup(system)
     if options.planted_bug:
         schedule.wait_for_acknowledgements(system, WARM_UP_INCREMENT_COUNT)
-    end_s, round_numbers = time.time() + options.duration_s, itertools.count(1)
+    end_s = time.time() + options.duration_s
     for fault_round in schedule.draw_rounds(faults, options.seed, options.max_round_size) if faults else []:
         if options.has_caps:
-            caps.raise_print_caps(system, next(round_numbers))
+            caps.raise_print_caps(system)
         has_recall = any(fault in RECALL_FAULTS for fault in fault_round.faults)
         if has_recall:
             system.agent_store.prepare_recall()

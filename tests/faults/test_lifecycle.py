@@ -23,7 +23,7 @@ def test_pilot_grows_gains_a_gateway_and_is_upgraded_under_faults(tmp_path):
     assert (tmp_path / "report").exists(), process.stderr
     report = json.loads((tmp_path / "report").read_text())
     assert (report["violations"], report["final_replica_count"], process.returncode) == ([], 3, 0)
-    assert report["fault_count"] > 0 and report["acknowledged_count"] > 0
+    assert report["fault_count"] > 0 and report["acknowledged_count"] > 0 and report["capped_print_count"] > 0
 
 
 @pytest.mark.parametrize(

@@ -143,7 +143,7 @@ def main(parent_directory: str | None, json_path: Path | None, **options) -> Non
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     directory = Path(tempfile.mkdtemp(prefix="fedbandit-lifecycle-", dir=parent_directory)).absolute()
     logger.info("seed %d, files in %s", options["seed"], directory)
-    exit_code = publish_report(run_lifecycle(RunOptions(**options), directory), json_path)
+    exit_code = publish_report(run_lifecycle(RunOptions(has_caps=True, **options), directory), json_path)
     if exit_code == 0:
         shutil.rmtree(directory)
     sys.exit(exit_code)

@@ -15,7 +15,7 @@ from fedbandit.replication.state_machine import FORMAT_VERSION
 from fedbandit.server.deployment import find_free_ports
 from tests.admin.load_balancer import PUBLIC_HOST, LoadBalancer
 from tests.admin.next_build import NEXT_CLUSTER_VERSION, NEXT_VERSION, NextBuild
-from tests.faults import events, schedule
+from tests.faults import caps, events, schedule
 from tests.faults.fault import Requirement, System
 from tests.faults.gateway_faults import disconnect_site
 from tests.faults.lifecycle.procedures import NEXT_RELEASE, Operator, ProcedureError, read_blocks
@@ -72,6 +72,7 @@ class Lifecycle:
         options = replace(self._options, seed=self._random_source.getrandbits(32))
         if options.duration_s:
             inject_faults(self._get_system(), options)
+        caps.raise_print_caps(self._system)  # For the next step.
 
     def grow_cluster(self) -> None:
         with self._run_during_faults():

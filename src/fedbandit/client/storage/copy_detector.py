@@ -7,7 +7,6 @@ Invariant: once an increment has left the store, no records from before its seal
 a snapshot of the whole file system or machine brings a marker back.
 """
 
-import os
 import secrets
 from pathlib import Path
 
@@ -15,6 +14,7 @@ import msgspec
 
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.protocol.errors import StorageError
+from fedbandit.protocol.files import sync_directory
 
 _NAME_PREFIX = "marker-"
 
@@ -47,16 +47,17 @@ class CopyDetector:
 
     def create_marker(self, unsaved: Records) -> None:
         """Call it before each commit. It does nothing once a commit has named a valid marker."""
-        if self._marker is None:
-            name = _NAME_PREFIX + secrets.token_hex(8)
-            try:
+        try:
+            if self._marker is None:
+                name = _NAME_PREFIX + secrets.token_hex(8)
                 self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
                 (self._directory / name).touch(mode=0o600)
                 self._marker, self._is_deletion_due = self._read_marker(name), True
-            except OSError as error:
-                raise StorageError(f"cannot write {self._directory / name}: {error.strerror}") from error
-        if self._is_deletion_due:
-            unsaved.put_section(Section.MARKER, self._marker)
+            if self._is_deletion_due:
+                sync_directory(self._directory)  # After a power loss, records without their marker would be a copy.
+                unsaved.put_section(Section.MARKER, self._marker)
+        except OSError as error:
+            raise StorageError(f"cannot write a marker in {self._directory}: {error.strerror}") from error
 
     def delete_expired_markers(self) -> None:
         """Call it after each commit."""
@@ -66,11 +67,7 @@ class CopyDetector:
             for path in self._directory.glob(f"{_NAME_PREFIX}*"):
                 if path.name != self._marker.name:
                     path.unlink()
-            descriptor = os.open(self._directory, os.O_RDONLY | os.O_DIRECTORY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+            sync_directory(self._directory)
         except OSError as error:
             raise StorageError(f"cannot delete the expired markers in {self._directory}: {error.strerror}") from error
         self._is_deletion_due = False
