@@ -12,6 +12,8 @@ The cause is one: a forfeit was an event, but the doubt about the record lasts. 
 `settings.backup` carries through later restores. An offer gets grants again only after the operator has confirmed it for the last restore
 that may have lost some. A confirmation names that restore's epoch, not the present one, so it does not cover a loss that a store proves later.
 
+A cap could also be lowered below its lost grants before the forfeit, which then counted too little. That is refused until `resume-caps`.
+
 | Option | Why not |
 |---|---|
 | Count every later cap as granted | A new flyer would never print, and nothing would say why |

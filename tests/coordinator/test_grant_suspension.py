@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.caps.report import build_caps_report
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
-from fedbandit.coordinator.operator_changes.changes import ConfirmCaps
+from fedbandit.coordinator.operator_changes.changes import ConfirmCaps, UpsertOffers
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_file import decode_settings, encode_settings
+from fedbandit.coordinator.state.commands import ReportSettings
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
@@ -98,3 +99,15 @@ def test_invalid_confirmations_are_refused():
     with pytest.raises(InputError, match="'tea' is named as both"):
         confirm_caps(chain, new_offer_ids=("tea",), repeated_offer_ids=("tea",))
     assert confirm_caps(chain, new_offer_ids=("tee",)) == "offer_id 'tee' is unknown"
+
+
+@pytest.mark.parametrize("name", ["print_cap", "redemption_cap"])
+def test_cap_cannot_be_lowered_until_the_earlier_grants_are_known(name):
+    chain, copy, resumption = restore_after_round()
+    lowering = UpsertOffers((replace(TEA, **{name: getattr(TEA, name) - 1}),))
+    with pytest.raises(InputError, match=f"'tea': {name} .* cannot be lowered .* resume-caps"):
+        check_new_change(chain.state, lowering)
+    check_new_change(chain.state, UpsertOffers((replace(TEA, **{name: 5_000}),)))
+    chain.apply(ReportSettings("replica", 1, copy))
+    chain.apply_change(resumption)
+    check_new_change(chain.state, lowering)

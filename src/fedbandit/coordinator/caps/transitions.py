@@ -116,6 +116,18 @@ def check_lowered_caps(state: CoordinatorState, offers: Iterable[Offer], listed:
                 )
 
 
+def check_suspended_caps(state: CoordinatorState, offer: Offer, listed: Offer) -> None:
+    """Until the operator resumes grants, stores can hold all of the listed caps, whatever the record shows."""
+    if not (is_granting_suspended(state) and is_offer_suspended(state, offer.offer_id)):
+        return
+    for name, cap, old_cap in zip(_CAP_NAMES, get_caps(offer), get_caps(listed), strict=True):
+        if 0 < cap < old_cap:
+            raise InputError(
+                f"offer_id {offer.offer_id!r}: {name} {old_cap:,} cannot be lowered to {cap:,}, because the restore "
+                "may have lost grants; pause the offer, or first run `fedbandit offers resume-caps`"
+            )
+
+
 def check_new_period(state: CoordinatorState, offer: Offer, listed: Offer | None) -> None:
     """Refuse a later run of an offer for which no quota is left to grant, as in a flyer that repeats an ID."""
     if (grant := state.offer_grants.get(offer.offer_id)) is None:

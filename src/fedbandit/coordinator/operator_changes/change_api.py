@@ -5,7 +5,7 @@ import itertools
 import msgspec
 
 from fedbandit.coordinator.caps.suspension import check_confirmation
-from fedbandit.coordinator.caps.transitions import check_new_period
+from fedbandit.coordinator.caps.transitions import check_new_period, check_suspended_caps
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
@@ -47,6 +47,7 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
         for offer in change.offers:
             _check_offer(offer, listed.get(offer.offer_id, Offer("")), segments)
             _check_filter(state, offer, listed.get(offer.offer_id, Offer("")))
+            check_suspended_caps(state, offer, listed.get(offer.offer_id, Offer("")))
             check_new_period(state, offer, listed.get(offer.offer_id))
         _check_catalogue_size(state, change)
     elif isinstance(change, changes.ResumeGrants) and not change.forfeits_caps:
