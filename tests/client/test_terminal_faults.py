@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -282,6 +283,25 @@ def test_close_raises_if_the_agent_has_not_saved_the_only_copy(store, agent, mon
     wait_for_delivery(terminal)
     with pytest.raises(StorageError, match="1 reports are lost: the agent has not confirmed"):
         terminal.close()
+
+
+@pytest.mark.parametrize("has_state_path", [True, False])
+def test_close_saves_or_reports_its_queue_when_the_agent_is_silent(store, agent, tmp_path, monkeypatch, has_state_path):
+    monkeypatch.setattr("fedbandit.client.terminal.terminal_client.NETWORK_CLOSE_TIMEOUT_S", 0.1)
+    decision_id, may_answer = store.client.select_offer().decision_id, threading.Event()
+    terminal = TerminalClient(agent.url, state_path=tmp_path / "terminal" if has_state_path else None)
+    agent.on_request = lambda handler: may_answer.wait()
+    terminal.record_outcome(decision_id, True)
+    try:
+        if has_state_path:
+            terminal.close()
+            with closing(TerminalStateFile(tmp_path / "terminal")) as file:
+                assert [report.decision_id for report in file.queue.get_batch()[0]] == [decision_id]
+        else:
+            with pytest.raises(StorageError, match="1 reports are lost"):
+                terminal.close()
+    finally:
+        may_answer.set()
 
 
 def test_import_ends_only_after_the_agent_has_synced(store, agent, tmp_path):

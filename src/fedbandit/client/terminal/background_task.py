@@ -50,8 +50,8 @@ class BackgroundTask:
             completion.get(timeout=timeout_s)
 
     def stop_thread(self, timeout_s: float) -> bool:
-        """Request a last step, and return whether the thread has ended within `timeout_s`."""
-        self._is_stopping = True
+        """Request a last step, and return whether the thread has ended within `timeout_s`, which may be negative."""
+        self._is_stopping, timeout_s = True, max(0.0, timeout_s)
         self.request_step()
         with suppress(Empty):  # Under eventlet on Python 3.14, `Thread.join` raises at its timeout.
             self._end_token.put(self._end_token.get(timeout=timeout_s))
