@@ -91,3 +91,10 @@ def test_the_learners_processes_end_with_the_command(tmp_path, signal_number):
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_simulate_refuses_a_sample_of_one_store_which_has_no_standard_error(tmp_path):
+    save_workload(replace(generate_workload("retail", 30), duration_s=HOUR_S), tmp_path / "chain.npz")
+    options = ["--learners", "local-only", "--sample-stores", "1"]
+    result = CliRunner().invoke(simulate.command, [str(tmp_path / "chain.npz"), *options])
+    assert "--sample-stores is 1" in str(result.exception)

@@ -107,6 +107,8 @@ def command(
     for name, value in options.items():
         if isinstance(value, float) and not math.isfinite(value):
             raise InputError(f"{name} is {value}; expected a finite number")
+    if sample_size == 1:
+        raise InputError("--sample-stores is 1; expected 0 or at least 2, because one store shows no sampling error")
     if json_path and not json_path.parent.is_dir():
         raise InputError(f"the directory of --json {json_path} does not exist")
     for name in names:
