@@ -44,6 +44,9 @@ TEMPLATE_COUNT = 1_000
 SETTLE_S = 5.0
 POLL_INTERVAL_S = 0.05
 PHASE_TIMEOUT_S = 600.0
+START_DELAY_S = 1.0
+KILL_DELAY_S = 0.2
+FAILOVER_WINDOW_S = 4.0
 
 
 @dataclass(frozen=True)
@@ -155,6 +158,7 @@ def read_cpu_s(cluster: LocalCluster) -> np.ndarray:
 @click.option("--generators", "generator_count", type=click.IntRange(1), default=2, help="Per replica.")
 @click.option("--open-requests", "open_count", type=click.IntRange(1), default=2_400, help="Per replica.")
 @click.option("--blocks/--no-blocks", "has_blocks", default=True)
+@click.option("--failover", is_flag=True, help="Then kill the leader in a one-second storm of a third of the stores.")
 @json_option
 def main(
     store_count: int,
@@ -164,20 +168,42 @@ def main(
     generator_count: int,
     open_count: int,
     has_blocks: bool,
+    failover: bool,
     json_path: Path | None,
 ) -> None:
-    def run_generators(number: int, sequences: range) -> list[PhaseResult]:
+    def start_generators(number: int, sequences: range, tokens: list[tuple[str, str]], rate_per_s: float) -> list[Path]:
         paths = [each / f"{1 + index}-{number}.phase" for each in directories for index in range(generator_count)]
-        start_s, tokens = time.time() + 1.0, list(chain.tokens.items())
+        start_s = time.time() + START_DELAY_S
         for index, path in enumerate(paths):
             part = dict(tokens[index :: len(paths)])
             limits = rate_per_s / len(paths), min(len(part) // 2, open_count // generator_count)
             write_file(path, Phase(part, templates, sequences, start_s, *limits))
+        return paths
+
+    def wait_for_results(paths: list[Path]) -> list[PhaseResult]:
+        start_s = time.time()
         while not all(path.with_suffix(".result").exists() for path in paths):
             if time.time() > start_s + PHASE_TIMEOUT_S:
                 raise click.ClickException(f"the generators have not finished within {PHASE_TIMEOUT_S} s")
             time.sleep(POLL_INTERVAL_S)
         return [pickle.loads(path.with_suffix(".result").read_bytes()) for path in paths]
+
+    def run_failover() -> tuple[list[PhaseResult], dict[str, float]]:
+        del directories[leader]
+        pids = {index: cluster.get_pid(index) for index in range(REPLICA_COUNT) if index != leader}
+        storm_tokens = tokens[::3]
+        paths = start_generators(2, range(2 + increment_count, 3 + increment_count), storm_tokens, len(storm_tokens))
+        time.sleep(START_DELAY_S + KILL_DELAY_S)
+        cluster.kill_replica(leader)
+        core_s = {index: -time.clock_gettime(find_cpu_clock(pid)) for index, pid in pids.items()}
+        time.sleep(FAILOVER_WINDOW_S)
+        core_s = {index: core_s[index] + time.clock_gettime(find_cpu_clock(pid)) for index, pid in pids.items()}
+        storm_results = wait_for_results(paths)
+        return storm_results, {
+            "failover_p99_s": np.quantile(np.concatenate([each.latencies_s for each in storm_results]), 0.99),
+            "new_leader_core_s": core_s.pop(cluster.find_leader()),
+            "remaining_follower_core_s": core_s.popitem()[1],
+        }
 
     with tempfile.TemporaryDirectory() as directory:
         options = {"worker_count": 1 + generator_count, "upload_interval_s": 0, "privacy": PrivacyConfig(epsilon=1e3)}
@@ -198,14 +224,22 @@ def main(
             path.mkdir()
         with cluster:
             time.sleep(SETTLE_S)
-            first_results = run_generators(0, range(1, 2))
+            tokens = list(chain.tokens.items())
+            first_results = wait_for_results(start_generators(0, range(1, 2), tokens, rate_per_s))
             time.sleep(SETTLE_S)
             leader, start_cpu_s = cluster.find_leader(), read_cpu_s(cluster)
-            results = run_generators(1, range(2, 2 + increment_count))
+            results = wait_for_results(start_generators(1, range(2, 2 + increment_count), tokens, rate_per_s))
             cpu_us = 1e6 * (read_cpu_s(cluster) - start_cpu_s) / (store_count * increment_count)
             rss_mib = psutil.Process(cluster.get_pid(leader)).memory_info().rss / 2**20
+            storm_results, failover_figures = [], {}
+            if failover:
+                time.sleep(SETTLE_S)
+                storm_results, failover_figures = run_failover()
             merged_count, totals = read_coordinator_totals(chain.admin_config)
-    expected = store_count * (1 + increment_count), sum(each.noised_count for each in first_results + results)
+    expected = (
+        store_count * (1 + increment_count) + failover * len(tokens[::3]),
+        sum(each.noised_count for each in first_results + results + storm_results),
+    )
     if (actual := (merged_count, sum(count for count, _ in totals.values()))) != expected:
         raise click.ClickException(f"the increments and their noised counts sum to {actual}, expected {expected}")
     finished_s = np.concatenate([each.finished_s for each in results])
@@ -219,7 +253,7 @@ def main(
         "p99_s": p99_s,
         "longest_gap_s": max(np.diff(each.finished_s).max() for each in results),
         "leader_rss_mib": rss_mib,
-    }
+    } | failover_figures
     write_json(json_path, figures := {name: round(float(value), 3) for name, value in figures.items()})
     click.echo(f"Exact totals. {figures}")
 

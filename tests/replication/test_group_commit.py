@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import tracemalloc
 
 import msgspec
 import pytest
@@ -75,6 +76,9 @@ class MemoryLog:
 
     async def save_snapshot(self, snapshot):
         self.snapshot = max(self.snapshot, snapshot, key=lambda item: item.position)
+
+    async def read_snapshot_info(self):
+        return self.snapshot.info
 
     def get_status(self):
         return LogStatus(self.has_quorum, True, "")
@@ -178,6 +182,53 @@ def test_snapshot_waits_for_the_end_of_a_burst_up_to_a_limit(monkeypatch):
                 await asyncio.sleep(0.01)
 
     asyncio.run(asyncio.wait_for(run(), 60))
+
+
+def test_new_leader_counts_the_log_from_the_snapshot_of_its_predecessor():
+    class FollowerLog(MemoryLog):
+        is_leader = False
+
+        def get_status(self):
+            return LogStatus(is_available=True, is_leader=self.is_leader, detail="")
+
+    async def run():
+        log = FollowerLog()
+        async with run_replica(log, "a", min_snapshot_interval_bytes=100_000) as replica:
+            await replica.commit(bytes(400_000))
+            log.snapshot = inherited = await replica.encode_snapshot()
+            await replica.commit(bytes(200_000))
+            log.is_leader = True
+            deadline_s = asyncio.get_running_loop().time() + 2 * group_commit.SNAPSHOT_RETRY_DELAY_S
+            while asyncio.get_running_loop().time() < deadline_s:
+                await replica.commit(0)
+            assert log.snapshot.position == inherited.position
+            await replica.commit(bytes(250_000))  # With the follower's entries, the log now exceeds the snapshot.
+            while log.snapshot.position == inherited.position:
+                await replica.commit(0)
+
+    asyncio.run(asyncio.wait_for(run(), 60))
+
+
+def test_leader_releases_a_snapshot_once_it_is_saved():
+    async def save_snapshot(snapshot):
+        sizes.append(len(snapshot.state))
+
+    async def run():
+        log = MemoryLog()
+        log.save_snapshot = save_snapshot
+        async with run_replica(log, "a", min_snapshot_interval_bytes=1) as replica:
+            replica.replicated.machine.capture_state = lambda: iter([bytes(20_000_000)])
+            await replica.commit(0)
+            while not sizes:
+                await asyncio.sleep(0.01)
+            assert tracemalloc.get_traced_memory()[0] < sizes[0] / 2
+
+    sizes = []
+    tracemalloc.start()
+    try:
+        asyncio.run(asyncio.wait_for(run(), 60))
+    finally:
+        tracemalloc.stop()
 
 
 def test_command_that_does_not_encode_leaves_the_batch_intact():

@@ -17,6 +17,7 @@ import msgspec
 
 from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, Log, LogUnavailableError, Snapshot
+from fedbandit.replication.log_size import LogSize
 from fedbandit.replication.pacing import pace_steps, split_buffers
 from fedbandit.replication.state_machine import MachineT, Record, ReplicatedState, encode_record
 
@@ -33,8 +34,6 @@ PROPOSAL_PAUSE_S = 5.0
 """After a proposal times out although an append is fast, records are appended for this long."""
 TIMER_RESOLUTION_S = 0.001
 FRAGMENT_BYTES = MAX_RECORD_BYTES - 1_000
-ENTRY_OVERHEAD_BYTES = 500
-"""What an entry costs to store and replay, beyond its record."""
 SNAPSHOT_RETRY_DELAY_S = 1.0
 BURST_BYTES_PER_S = 2_000_000
 BURST_CHECK_INTERVAL_S = 0.25
@@ -80,9 +79,7 @@ class GroupCommit(Generic[MachineT]):
         self._took_effect: bool | None = None
         self._next_proposal_s = 0.0
         self._commit_duration_s = 0.0
-        self._min_snapshot_interval_bytes = min_snapshot_interval_bytes
-        self._snapshot_bytes = 0
-        self._logged_bytes = 0
+        self._log_size = LogSize(min_snapshot_interval_bytes)
         self._is_snapshot_due = asyncio.Event()
 
     @property
@@ -146,14 +143,14 @@ class GroupCommit(Generic[MachineT]):
         async for item in self.log.follow():
             if isinstance(item, Snapshot):
                 self.replicated.restore_snapshot(item)
-                self._snapshot_bytes, self._logged_bytes = len(item.state), 0
+                self._log_size.record_snapshot(item.info)
                 self._proposed_record = None  # The snapshot may hold its first copy.
             else:
                 for record, took_effect in self.replicated.apply_entry(item):
                     if record == self._proposed_record:
                         self._proposed_record, self._took_effect = None, took_effect
-                self._logged_bytes += len(item.record) + ENTRY_OVERHEAD_BYTES
-                if self._logged_bytes > self._get_log_limit_bytes():
+                self._log_size.add_entry(item)
+                if self._log_size.is_over_limit and self.log.get_status().is_leader:
                     self._is_snapshot_due.set()
             for listener in self.log_listeners:
                 listener(item)
@@ -251,15 +248,19 @@ class GroupCommit(Generic[MachineT]):
             self._has_advanced.clear()
             await self._has_advanced.wait()
 
-    def _get_log_limit_bytes(self) -> int:
-        return max(self._min_snapshot_interval_bytes, self._snapshot_bytes)
+    async def _check_log_size(self) -> bool:
+        """Return whether a snapshot is due. `follow` does not yield the snapshots that other replicas save."""
+        with contextlib.suppress(LogUnavailableError):
+            self._log_size.record_snapshot(await self.log.read_snapshot_info())
+        return self._log_size.is_over_limit
 
     async def _wait_for_end_of_burst(self) -> None:
         """A snapshot costs a saturated leader a tenth of its throughput."""
-        while self.is_leading and self._logged_bytes < MAX_BURST_LOG_FACTOR * self._get_log_limit_bytes():
-            start_bytes = self._logged_bytes
+        size = self._log_size
+        while self.is_leading and size.byte_count < MAX_BURST_LOG_FACTOR * size.limit_bytes:
+            start_bytes = size.byte_count
             await asyncio.sleep(BURST_CHECK_INTERVAL_S)
-            if self._logged_bytes - start_bytes < BURST_BYTES_PER_S * BURST_CHECK_INTERVAL_S:
+            if size.byte_count - start_bytes < BURST_BYTES_PER_S * BURST_CHECK_INTERVAL_S:
                 return
 
     async def _advance_position(self) -> None:
@@ -275,12 +276,11 @@ class GroupCommit(Generic[MachineT]):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(SNAPSHOT_RETRY_DELAY_S):
                     await self._is_snapshot_due.wait()
-            if is_due := self._is_snapshot_due.is_set():
+            if is_due := self._log_size.is_over_limit and await self._check_log_size() and self.is_leading:
                 await self._wait_for_end_of_burst()
             if is_repair := self.has_state and self.log.get_status().needs_snapshot:
                 await self._advance_position()
             if (is_due and self.is_leading) or is_repair:
-                covered_bytes = self._logged_bytes
                 snapshot = await self.encode_snapshot()
                 try:
                     await self.log.save_snapshot(snapshot)
@@ -288,6 +288,6 @@ class GroupCommit(Generic[MachineT]):
                     logger.warning("cannot save the snapshot at position %d: %s", snapshot.position, error)
                     await asyncio.sleep(SNAPSHOT_RETRY_DELAY_S)
                 else:
-                    self._snapshot_bytes = len(snapshot.state)
-                    self._logged_bytes = max(0, self._logged_bytes - covered_bytes)
+                    self._log_size.record_snapshot(snapshot.info)
+                del snapshot  # It would stay in memory until the next one is complete.
             self._is_snapshot_due.clear()

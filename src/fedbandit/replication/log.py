@@ -30,6 +30,17 @@ class Snapshot:
     position: int
     state: bytes
 
+    @property
+    def info(self) -> "SnapshotInfo":
+        return SnapshotInfo(self.position, len(self.state))
+
+
+@dataclass(frozen=True, slots=True)
+class SnapshotInfo:
+    position: int
+    byte_count: int
+    """It can be rounded down."""
+
 
 @dataclass(frozen=True, slots=True)
 class LogStatus:
@@ -69,6 +80,9 @@ class Log(Protocol):
 
     async def save_snapshot(self, snapshot: Snapshot) -> None:
         """Make `snapshot` durable on a majority, then discard the entries that it covers."""
+
+    async def read_snapshot_info(self) -> SnapshotInfo:
+        """Describe the newest snapshot that this replica stores, without a quorum, or raise `LogUnavailableError`."""
 
     async def transfer_leadership(self) -> None:
         """Make another replica the leader, or raise `LogUnavailableError`."""

@@ -12,7 +12,7 @@ from typing import TypeVar
 from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import sync_directory, sync_file
 from fedbandit.replication.checksums import DamagedDataError
-from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, validate_record
+from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, SnapshotInfo, validate_record
 from fedbandit.replication.position_file import read_position, write_position
 
 SCHEMA_VERSION = 1
@@ -53,10 +53,11 @@ class _Database:
             raise self._create_damage_error("PRAGMA quick_check failed")
         # SQLite's recovery accepts a commit whose writer was killed before its fsync, and does not sync it.
         sync_file(path.with_name(f"{path.name}-wal"))
-        self._snapshot_position = self._inserted_position = self._read_snapshot().position
+        self.snapshot_info = self._read_snapshot().info
+        self._inserted_position = self.snapshot_info.position
         # The snapshot's checksum does not cover its position, and a higher one would skip entries.
         (first_position,) = self._connection.execute("SELECT min(position) FROM entry").fetchone()
-        if first_position is not None and first_position <= self._snapshot_position:
+        if first_position is not None and first_position <= self.snapshot_info.position:
             raise self._create_damage_error(f"entry {first_position} is not after the snapshot")
         while items := self.read_after(self._inserted_position):
             self._inserted_position = items[-1].position
@@ -79,7 +80,7 @@ class _Database:
         return position
 
     def read_after(self, position: int) -> list[Snapshot | Entry]:
-        if position < self._snapshot_position:
+        if position < self.snapshot_info.position:
             return [self._read_snapshot()]
         rows = self._connection.execute(
             "SELECT * FROM entry WHERE position > ? ORDER BY position LIMIT ?", (position, READ_BATCH_SIZE)
@@ -90,7 +91,7 @@ class _Database:
         return [Entry(row_position, record) for row_position, _, record in rows]
 
     def save_snapshot(self, snapshot: Snapshot) -> None:
-        if snapshot.position <= self._snapshot_position:
+        if snapshot.position <= self.snapshot_info.position:
             return
         with self._connection:
             self._connection.execute(
@@ -98,7 +99,7 @@ class _Database:
                 (snapshot.position, zlib.crc32(snapshot.state), snapshot.state),
             )
             self._connection.execute("DELETE FROM entry WHERE position <= ?", (snapshot.position,))
-        self._snapshot_position = snapshot.position
+        self.snapshot_info = snapshot.info
 
     def _check_truncation(self) -> None:
         try:
@@ -153,6 +154,9 @@ class SqliteLog:
 
     async def save_snapshot(self, snapshot: Snapshot) -> None:
         await self._write(lambda: self._database.save_snapshot(snapshot))
+
+    async def read_snapshot_info(self) -> SnapshotInfo:
+        return self._database.snapshot_info
 
     async def transfer_leadership(self) -> None:
         raise LogUnavailableError("there is no other replica")

@@ -19,7 +19,7 @@ import msgspec
 
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
 from fedbandit.replication.etcd.client import CONFLICT_KEY, EtcdClient
-from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot
+from fedbandit.replication.log import Entry, LogUnavailableError, Snapshot, SnapshotInfo
 
 # The prefix is the format version.
 ENTRY_KEY = b"1/entry"
@@ -67,6 +67,11 @@ async def read_commit_position(client: EtcdClient) -> int:
 async def has_snapshot(client: EtcdClient) -> bool:
     """A manifest is never deleted, so only its absence needs a quorum."""
     return (await client.read_local(MANIFEST_KEY) or await client.read(MANIFEST_KEY, keys_only=True)) is not None
+
+
+async def read_snapshot_info(client: EtcdClient) -> SnapshotInfo:
+    manifest = await _read_local_manifest(client)
+    return SnapshotInfo(manifest.position, (manifest.chunk_count - 1) * CHUNK_BYTES)
 
 
 async def save_snapshot(client: EtcdClient, snapshot: Snapshot, *, is_repair: bool = False) -> None:
@@ -123,10 +128,7 @@ def decode_entry(pair: Any, current_revision: int, cursor: Cursor) -> Entry:
 
 async def load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
     revision = await client.read_local_revision()  # The manifest's own revision has no checksum.
-    pair = await client.read_local(MANIFEST_KEY, revision)  # A manifest precedes the compaction that it permits.
-    if pair is None:
-        raise DamagedDataError("the snapshot manifest is missing")
-    manifest = _decode_manifest(pair)
+    manifest = await _read_local_manifest(client, revision)  # A manifest precedes the compaction that it permits.
     if manifest.position <= cursor.position:
         raise DamagedDataError(f"the entries after the snapshot at position {manifest.position} were compacted")
     chunks = await _map_chunks(manifest, lambda _, key: client.read_local(key, revision))
@@ -135,6 +137,12 @@ async def load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
         raise DamagedDataError(f"the snapshot at position {manifest.position} fails its checksum")
     cursor.position, cursor.entry_count = manifest.position, manifest.entry_count
     return Snapshot(manifest.position, state)
+
+
+async def _read_local_manifest(client: EtcdClient, revision: int = 0) -> Manifest:
+    if (pair := await client.read_local(MANIFEST_KEY, revision)) is None:
+        raise DamagedDataError("the snapshot manifest is missing")
+    return _decode_manifest(pair)
 
 
 async def _map_chunks(manifest: Manifest, send_request: Callable[[int, bytes], Awaitable[Any]]) -> list[Any]:

@@ -7,7 +7,7 @@ from contextlib import aclosing
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.etcd import store
 from fedbandit.replication.etcd.client import EtcdClient
-from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, validate_record
+from fedbandit.replication.log import Entry, LogStatus, LogUnavailableError, Snapshot, SnapshotInfo, validate_record
 from fedbandit.replication.supervisor.leadership import transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.messages import VerifySource
@@ -59,6 +59,12 @@ class ReplicatedLog:
             raise LogUnavailableError(str(error)) from error
         if is_repair:
             self._local.needs_snapshot = False
+
+    async def read_snapshot_info(self) -> SnapshotInfo:
+        try:
+            return await store.read_snapshot_info(await self._get_client())
+        except DamagedDataError as error:  # The verification and `save_snapshot` report it.
+            raise LogUnavailableError(str(error)) from error
 
     async def transfer_leadership(self) -> None:
         await transfer_leadership(self._local, self._peers, VerifySource(0))
