@@ -16,6 +16,7 @@ from fedbandit.replication.lifecycle import open_log
 from fedbandit.replication.log import Log
 from fedbandit.server import ingress
 from fedbandit.server.config import ReplicaConfig, load_replica_config
+from fedbandit.server.free_memory import share_heap_between_threads, trim_heap_periodically
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.https import wait_for_listener
@@ -58,6 +59,7 @@ def run_replica(config_path: Path, create_service: ServiceFactory, load_witness:
 
     A worker that exits or hangs is restarted; other failures end the replica.
     """
+    share_heap_between_threads()
     run = functools.partial(_run_replica, config_path, create_service, load_witness)
     try:
         run_until_signal(run)
@@ -83,6 +85,7 @@ async def _run_replica(
         tasks.create_task(service.group_commit.run())
         tasks.create_task(service.run())
         tasks.create_task(_reload_gateway_port(config_path, workers))
+        tasks.create_task(trim_heap_periodically())
         settings = ingress.IngressSettings(
             config.listener,
             service.parsers_name,
