@@ -162,7 +162,7 @@ class ChangeRecords(_RecordFile):
 
         Their receipts confirm the changes of interrupted commands.
         """
-        settings = decode_settings(content, None, "the cluster's settings")
+        settings = decode_settings(content, None, "the cluster's settings", skips_stores=True)
         key = (*settings.version, *settings.last_change)
         with self._open_transaction() as connection:
             condition = "(epoch, position) < (?, ?) AND (change_epoch, change_number) <= (?, ?)"

@@ -1,6 +1,7 @@
 """Long computations on the event loop that also runs the rounds of group commit."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import TypeVar
@@ -21,6 +22,12 @@ async def pace_steps(steps: Iterable[T]) -> AsyncIterator[T]:
         if time.monotonic() > slice_end_s:
             await asyncio.sleep(PAUSE_S)
             slice_end_s = time.monotonic() + SLICE_S
+
+
+def split_parts(items: Iterable[T], max_count: int) -> Iterator[list[T]]:
+    iterator = iter(items)
+    while part := list(itertools.islice(iterator, max_count)):
+        yield part
 
 
 def split_buffers(buffers: Iterable[bytes | memoryview]) -> Iterator[memoryview]:

@@ -7,6 +7,7 @@ only what has changed, and is ignored with all that follow it if it is truncated
 import itertools
 import logging
 from collections.abc import Iterator
+from typing import Any, Generic, TypeVar
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -31,11 +32,14 @@ AUDIT_ENTRIES_PER_FRAME = 1_000
 _HEADER_PREFIX = b"fedbandit settings "
 _LENGTH_BYTES = 4
 
+AccountsT = TypeVar("AccountsT")
+ContactsT = TypeVar("ContactsT")
 
-class _Frame(msgspec.Struct, frozen=True, array_like=True):
+
+class _Frame(msgspec.Struct, Generic[AccountsT, ContactsT], frozen=True, array_like=True):
     cluster_id: str
-    accounts: list[Account]
-    contacts: dict[str, ContactTimes]
+    accounts: AccountsT
+    contacts: ContactsT
     fields: dict[str, msgspec.Raw] | None
     """The other fields of `Settings` that have changed. Only an update's last frame has them."""
     periods: list[Period | int] = []
@@ -44,6 +48,10 @@ class _Frame(msgspec.Struct, frozen=True, array_like=True):
     """With `fields`, the entries of `Settings.write_epochs` that have changed. No update deletes one."""
     audit_entries: AuditTrail = ()
     """Those that no earlier frame has."""
+
+
+_FullFrame = _Frame[list[Account], dict[str, ContactTimes]]
+_FrameWithoutStores = _Frame[msgspec.Raw, msgspec.Raw]
 
 
 def encode_settings(settings: Settings, cluster_id: str) -> bytes:
@@ -56,17 +64,24 @@ def encode_update(settings: Settings, previous: Settings, cluster_id: str) -> by
     return b"".join(_encode_frames(settings, previous, cluster_id))
 
 
-def decode_settings(content: bytes, cluster_id: str | None, description: str) -> Settings:
-    """Raise `FedbanditError` if `content` is damaged or of another cluster. `description` names it in the message."""
-    decode_content = _decode_updates if content.startswith(_HEADER_PREFIX) else decode_first_format
-    stored_cluster_id, settings = decode_content(content, description)
+def decode_settings(
+    content: bytes, cluster_id: str | None, description: str, *, skips_stores: bool = False
+) -> Settings:
+    """Raise `FedbanditError` if `content` is damaged or of another cluster. `description` names it in the message.
+
+    With `skips_stores`, only the checksums of the stores are verified, and the result omits them.
+    """
+    if content.startswith(_HEADER_PREFIX):
+        stored_cluster_id, settings = _decode_updates(content, description, skips_stores)
+    else:
+        stored_cluster_id, settings = decode_first_format(content, description)
     if cluster_id not in (None, stored_cluster_id):
         raise ProtocolError(f"{description} is of cluster {stored_cluster_id!r}, not of {cluster_id!r}")
-    return settings
+    return settings.omit_stores() if skips_stores else settings
 
 
 def _encode_frames(settings: Settings, previous: Settings | None, cluster_id: str) -> Iterator[bytes]:
-    def encode_frame(frame: _Frame) -> bytes:
+    def encode_frame(frame: _FullFrame) -> bytes:
         checked = add_checksum(encode_message(frame))
         return len(checked).to_bytes(_LENGTH_BYTES) + checked
 
@@ -103,11 +118,12 @@ def _list_small_fields(settings: Settings) -> dict[str, object]:
     return asdict(replace(settings.omit_stores(), write_epochs={}, results=results, audit_trail=()))
 
 
-def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
+def _decode_updates(content: bytes, description: str, skips_stores: bool) -> tuple[str, Settings]:
     header, _, body = content.partition(b"\n")
     if (version := header.removeprefix(_HEADER_PREFIX)) != b"%d" % FORMAT_VERSION:
         raise ProtocolError(f"{description} has format version {version[:20]!r}; expected {FORMAT_VERSION}")
-    frames: list[_Frame] = []
+    frames: list[_Frame[Any, Any]] = []
+    frame_type: Any = _FrameWithoutStores if skips_stores else _FullFrame
     complete_count = offset = 0
     try:
         while offset < len(body) or not complete_count:
@@ -115,7 +131,7 @@ def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
             offset = start + int.from_bytes(body[offset:start])
             if offset > len(body):
                 raise DamagedDataError(f"{description} is truncated, so it fails its checksum")
-            frames.append(decode_message(verify_checksum(body[start:offset], description), _Frame))
+            frames.append(decode_message(verify_checksum(body[start:offset], description), frame_type))
             if frames[-1].fields is not None:
                 complete_count = len(frames)
     except DamagedDataError as error:
@@ -124,8 +140,9 @@ def _decode_updates(content: bytes, description: str) -> tuple[str, Settings]:
         logger.warning("ignoring the updates from byte %d on: %s", len(header) + 1 + start - _LENGTH_BYTES, error)
     del frames[complete_count:]
     fields = {name: value for frame in frames for name, value in (frame.fields or {}).items()}
-    accounts = {account.store_id: account for frame in frames for account in frame.accounts}
-    contacts = {store_id: contact for frame in frames for store_id, contact in frame.contacts.items()}
+    store_frames = [] if skips_stores else frames
+    accounts = {account.store_id: account for frame in store_frames for account in frame.accounts}
+    contacts = {store_id: contact for frame in store_frames for store_id, contact in frame.contacts.items()}
     settings = decode_message(encode_message(fields), Settings)
     for frame in frames:
         for group, epochs in frame.write_epochs.items():

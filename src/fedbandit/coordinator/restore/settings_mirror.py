@@ -32,7 +32,7 @@ from fedbandit.protocol.view import ViewVersion
 from fedbandit.protocol.worker import start_call
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
-from fedbandit.replication.pacing import pace_steps
+from fedbandit.replication.pacing import pace_steps, split_parts
 from fedbandit.server.config import ReplicaConfig
 
 logger = logging.getLogger(__name__)
@@ -53,6 +53,7 @@ MIN_APPENDED_BYTES = 1_000_000
 """The whole copy is also written once the appended bytes exceed both this and its own size."""
 MAJORITY_TIMEOUT_S = 3.0
 MAX_UNPACED_STORE_COUNT = 2_000
+STORES_PER_STEP = 500
 
 
 def read_settings_file(config: ReplicaConfig) -> Settings | None:
@@ -73,11 +74,13 @@ async def capture_in_steps(state: CoordinatorState, store_ids: Sequence[str] | N
     settings = capture_settings(state if store_ids is None else _select_writes(state, store_ids), ())
     accounts, contacts = state.accounts.copy(), state.contacts.copy()
     selected = accounts.values() if store_ids is None else filter(None, map(accounts.get, store_ids))
-    async for account in pace_steps(selected):
-        settings.accounts.append(account)
-    async for store_id in pace_steps(contacts if store_ids is None else filter(contacts.__contains__, store_ids)):
-        settings.contacted_store_ids.append(store_id)
-        settings.contacts[store_id] = get_contact_times(contacts[store_id])
+    async for part in pace_steps(split_parts(selected, STORES_PER_STEP)):
+        settings.accounts.extend(part)
+    pairs = contacts.items() if store_ids is None else ((key, contacts[key]) for key in store_ids if key in contacts)
+    async for contact_pairs in pace_steps(split_parts(pairs, STORES_PER_STEP)):
+        times = {store_id: get_contact_times(contact) for store_id, contact in contact_pairs}
+        settings.contacted_store_ids.extend(times)
+        settings.contacts.update(times)
     return settings
 
 

@@ -1,7 +1,7 @@
 """The stored form of the coordinator's state: a header, then parts that are each quick to encode."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from fedbandit.coordinator.state.migrations import FIRST_FORMAT_VERSION, migrate
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import Section, TotalsRow
+from fedbandit.replication.pacing import split_parts
 from fedbandit.replication.state_machine import READABLE_VERSIONS, check_format_version
 
 STORES_PER_PART = 500
@@ -56,12 +57,12 @@ def capture_state(state: CoordinatorState) -> Iterator[bytes | memoryview]:
     return itertools.chain(
         [encode_message(_Header(state.cluster_version, remainder, len(segments))), copy_rows(state.evidence)],
         map(encode_message, segments),
-        _encode_stores(iter(state.accounts.copy().values()), state.contacts.copy()),
+        _encode_stores(state.accounts.copy().values(), state.contacts.copy()),
     )
 
 
-def _encode_stores(accounts: Iterator[Account], contacts: dict[str, Contact]) -> Iterator[bytes]:
-    while part := list(itertools.islice(accounts, STORES_PER_PART)):
+def _encode_stores(accounts: Iterable[Account], contacts: dict[str, Contact]) -> Iterator[bytes]:
+    for part in split_parts(accounts, STORES_PER_PART):
         yield encode_message(_Stores(part, [contacts.get(account.store_id) for account in part]))
 
 
