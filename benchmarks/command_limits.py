@@ -134,6 +134,7 @@ def list_store_changes(chain: Chain) -> Iterator[tuple[str, changes.Change]]:
     store_ids, segments = tuple(chain.store_ids), chain.segments
     for index, (order, ids) in enumerate(list_orders(store_ids).items()):
         yield f"rotate all tokens, {order}", changes.RotateStoreTokens(dict.fromkeys(ids, (index + 1).to_bytes(32)))
+    yield "revoke all old tokens", changes.RevokePreviousTokens(store_ids[::-1])
     yield "end the rotation", changes.RevokePreviousTokens()
     yield "set all budgets", changes.SetBudgets(store_ids[::-1], 10**12, 86_400_000, 10**6)
     moves = (changes.Enrolment(each, segments[-i % len(segments)], None, None) for i, each in enumerate(store_ids))

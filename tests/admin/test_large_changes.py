@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from fedbandit.admin import operator_records
+from fedbandit.admin.change_parts import split_store_list
 from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.coordinator.operator_changes.changes import (
     Enrolment,
@@ -44,6 +45,11 @@ def intercept_command(index, action):
         yield
 
 
+@pytest.mark.parametrize(("item_count", "expected_sizes"), [(25_000, [25_000]), (25_001, [10_000, 10_000, 5_001])])
+def test_change_is_atomic_up_to_the_limit_and_has_small_parts_beyond_it(item_count, expected_sizes):
+    assert list(map(len, split_store_list(tuple(range(item_count))))) == expected_sizes
+
+
 def interrupt_command():
     raise UnavailableError("no replica answered")
 
@@ -64,6 +70,18 @@ def test_interrupted_import_and_rotation_are_completed_by_repeating_them(chain, 
     records = chain.admin.get_stores(condition="previous-token")
     assert (len(records), [record.token_hash for record in records[:2]]) == (8, first_hashes)
     assert "no token was issued" in chain.run_command("stores", "rotate-tokens")
+
+
+def test_forced_end_of_a_rotation_revokes_in_parts_and_survives_a_restore(chain, tmp_path):
+    chain.run_command("stores", "import", chain.write_file("new.csv", NEW_STORES))
+    chain.run_command("stores", "rotate-tokens")
+    chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+    with intercept_command(1, interrupt_command):
+        chain.run_command("stores", "finish-rotation", "--force", exit_code=1)
+    assert len(chain.admin.get_stores(condition="previous-token")) == 6
+    assert "cut off: 6." in chain.run_command("stores", "finish-rotation", "--force")
+    restore_after_loss(chain, backup_path, ["data", "settings.*"])
+    assert not chain.admin.get_stores(condition="previous-token")
 
 
 def test_interrupted_rotation_is_completed_without_a_record_of_the_old_tokens(chain):

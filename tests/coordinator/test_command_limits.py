@@ -66,6 +66,7 @@ def test_benchmark_applies_every_type_of_change(monkeypatch):
         changes.SetBudgets,
         changes.SetHoldout,
         changes.ConfirmNewStores,
+        changes.RevokePreviousTokens,
     ],
 )
 def test_change_of_too_many_stores_is_refused(build_change):

@@ -51,7 +51,7 @@ def draw_change(source):
             changes.UpsertStores((replace(enrolment, renewal_ms=2_000_000),)),
             changes.SetStoreToken(store_id, source.choice([None, hash_token(store_id)])),
             changes.RotateStoreTokens({store_id: token_hash}),
-            changes.RevokePreviousTokens(),
+            changes.RevokePreviousTokens(source.choice([None, (store_id,)])),
             changes.SetExcluded(store_id, source.random() < 0.5),
             *[changes.SetBudgets(tuple("abc"), renewal_ms=source.choice([0, 900_000, 5_000_000]))] * 2,
             changes.SetBudgets((store_id,), source.choice([50, 200, 1_000]), None, source.choice([1, 100])),

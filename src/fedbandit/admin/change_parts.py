@@ -12,6 +12,8 @@ T = TypeVar("T")
 
 MAX_TAGS_PER_CHANGE = 250_000
 """The admin API limits the commas of a request."""
+MAX_STORES_PER_PART = 10_000
+"""A change that cannot be atomic anyway gets small parts, because uploads wait for about 10 µs per store of each."""
 
 
 def split_change(change: changes.Change) -> Sequence[changes.Change]:
@@ -22,9 +24,12 @@ def split_change(change: changes.Change) -> Sequence[changes.Change]:
             parts = split_items(change.stores, MAX_TAGS_PER_CHANGE // max(tag_count, 1))
             return [_select_stores(change, part) for part in parts]
         case changes.SetBudgets() | changes.ConfirmNewStores():
-            return [replace(change, store_ids=part) for part in split_items(change.store_ids)]
+            return [replace(change, store_ids=part) for part in split_store_list(change.store_ids)]
+        case changes.RevokePreviousTokens(store_ids=tuple(store_ids)):
+            return [changes.RevokePreviousTokens(part) for part in split_store_list(store_ids)]
         case changes.RotateStoreTokens():
-            return [changes.RotateStoreTokens(dict(part)) for part in split_items(tuple(change.token_hashes.items()))]
+            pairs = tuple(change.token_hashes.items())
+            return [changes.RotateStoreTokens(dict(part)) for part in split_store_list(pairs)]
         case _:
             return [change]
 
@@ -32,6 +37,11 @@ def split_change(change: changes.Change) -> Sequence[changes.Change]:
 def _select_stores(change: changes.UpsertStores, stores: tuple[changes.Enrolment, ...]) -> changes.UpsertStores:
     profiles = {each.store_id: change.profiles[each.store_id] for each in stores if each.store_id in change.profiles}
     return replace(change, stores=stores, profiles=profiles)
+
+
+def split_store_list(items: tuple[T, ...]) -> list[tuple[T, ...]]:
+    """An import keeps large parts, because the limit on segments applies after each."""
+    return split_items(items, MAX_STORES_PER_PART) if len(items) > limits.MAX_STORES_PER_CHANGE else [items]
 
 
 def split_items(items: tuple[T, ...], max_count: int = limits.MAX_STORES_PER_CHANGE) -> list[tuple[T, ...]]:

@@ -210,6 +210,30 @@ def rotate_all_tokens(session: AdminSession) -> int:
     return 0 if has_issued_tokens else waiting_count
 
 
+def finish_rotation(session: AdminSession, *, is_forced: bool) -> int:
+    """Revoke every old token, and return the number of stores that still used theirs."""
+
+    def plan_parts(status: ChainStatus) -> RevokePreviousTokens | None:
+        if not status.stores.counts_by_condition["previous-token"]:
+            return None
+        records = session.client.get_stores(condition="previous-token")
+        cut_off_ids.update(store_ids := tuple(record.store_id for record in records))
+        return RevokePreviousTokens(store_ids)
+
+    def plan_end(status: ChainStatus) -> RevokePreviousTokens:
+        if (waiting_count := status.stores.counts_by_condition["previous-token"]) and not is_forced:
+            raise InputError(
+                f"{waiting_count:,} stores have not used their new token, and would receive no more recalls; "
+                "`fedbandit stores list --condition previous-token` names them, and --force cuts them off"
+            )
+        return RevokePreviousTokens()  # Recorded for all stores, so that a restore does not revive an old token.
+
+    cut_off_ids: set[str] = set()
+    if is_forced:
+        session.run_transaction(plan_parts)
+    return session.run_transaction(plan_end).updated_count + len(cut_off_ids)
+
+
 def _list_unrotated_ids(session: AdminSession, stores: Sequence[StoreRecord]) -> list[str]:
     """Return the stores that a rotation in parts has not reached: neither the cluster nor a file has their token."""
     hashes = _get_token_hashes([store for store in stores if not store.has_previous_token])

@@ -21,7 +21,6 @@ from fedbandit.coordinator.admin.formatting import CONDITION_TITLES, describe_st
 from fedbandit.coordinator.operator_changes.changes import (
     Change,
     ConfirmNewStores,
-    RevokePreviousTokens,
     SetExcluded,
     SetStoreToken,
 )
@@ -223,19 +222,7 @@ def rotate_tokens(session: AdminSession) -> None:
 @session_option
 def finish_rotation(force: bool, session: AdminSession) -> None:
     """Check that every store has used its new token, and end the overlap."""
-    waiting_count = 0
-
-    def plan_change(status: schema.ChainStatus) -> Change:
-        nonlocal waiting_count
-        waiting_count = status.stores.counts_by_condition["previous-token"]
-        if waiting_count and not force:
-            raise InputError(
-                f"{waiting_count:,} stores have not used their new token, and would receive no more recalls; "
-                "`fedbandit stores list --condition previous-token` names them, and --force cuts them off"
-            )
-        return RevokePreviousTokens()  # Recorded, so that a restore does not revive an old token.
-
-    session.run_transaction(plan_change)
+    waiting_count = stores.finish_rotation(session, is_forced=force)
     click.echo(f"No old token is valid any more. Stores that are cut off: {waiting_count:,}.")
 
 

@@ -117,6 +117,8 @@ def _check_sizes(state: CoordinatorState, change: changes.Change) -> None:
             store_count = len(change.token_hashes)
         case changes.SetBudgets() | changes.SetHoldout() | changes.ConfirmNewStores():
             store_count = len(change.store_ids)
+        case changes.RevokePreviousTokens():
+            store_count = len(change.store_ids or ())
         case _:
             return
     if store_count > limits.MAX_STORES_PER_CHANGE:

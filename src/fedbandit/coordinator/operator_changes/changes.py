@@ -64,8 +64,9 @@ class RotateStoreTokens(OperatorChange, frozen=True, tag="rotate_store_tokens"):
     token_hashes: Annotated[dict[Identifier, Digest], Meta(max_length=MAX_STORE_COUNT)]
 
 
-class RevokePreviousTokens(OperatorChange, frozen=True, tag="revoke_previous_tokens"):
-    pass
+class RevokePreviousTokens(OperatorChange, frozen=True, tag="revoke_previous_tokens", omit_defaults=True):
+    store_ids: Annotated[tuple[Identifier, ...], Meta(max_length=MAX_STORE_COUNT)] | None = None
+    """None stands for all stores. An ID that is not enrolled is ignored."""
 
 
 class SetExcluded(OperatorChange, frozen=True, tag="set_excluded"):

@@ -240,7 +240,10 @@ def plan_change(state: CoordinatorState, change: Change, keeps_period_start: boo
             accounts = [_get_existing(state.accounts, "store_id", store_id) for store_id in change.token_hashes]
             return _plan_accounts(state, list(map(_rotate_token, accounts, change.token_hashes.values())))
         case changes.RevokePreviousTokens():
-            accounts = [state.accounts[each.store_id] for each in state.accounts.settings if each.previous_token_hash]
+            settings: Iterable[Account] = state.accounts.settings
+            if change.store_ids is not None:
+                settings = filter(None, map(state.accounts.get_settings, dict.fromkeys(change.store_ids)))
+            accounts = [state.accounts[each.store_id] for each in settings if each.previous_token_hash]
             return _plan_accounts(state, [replace(account, previous_token_hash=None) for account in accounts])
         case changes.SetHoldout():
             for offer_id in change.offer_ids:
