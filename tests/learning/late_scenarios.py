@@ -3,6 +3,7 @@
 python -m tests.learning.late_scenarios [SEED_COUNT [NAME...]]
 """
 
+import functools
 import multiprocessing
 import sys
 from typing import NamedTuple
@@ -104,24 +105,33 @@ SCENARIOS = {
 }
 
 
-def record_ratios(name, seed):
-    """Return the ages, and by age and offer the lower limit, the rate and the upper limit over the true rate.
+@functools.cache
+def run_scenario(name, seed):
+    """Return the ages, those of the newest evidence, and by age the lower limits, rates and upper limits over `RATES`.
 
-    An offer without evidence has NaN, because the reports show no rate for it. The true rate is that at the time of
-    the newest evidence, which the reports show too.
+    An offer without evidence has NaN, because the reports show no rate for it.
     """
     get_share, *arguments, options, get_rate_factor, _ = SCENARIOS[name]
 
     def get_factor(offers, decision_s, seal_s):
         return get_share(offers, decision_s, seal_s) * get_rate_factor(decision_s)
 
-    ages_s, ratios = [], []
+    steps = []
     for age_s, estimate, chain in iterate_estimates(get_factor, *arguments, np.random.default_rng(seed), **options):
         summary = summarize_estimate(estimate, chain)
         columns = np.where(summary.has_evidence, [summary.lower, summary.rate, summary.upper], np.nan)
-        ages_s.append(age_s)
-        ratios.append(columns[:, 0, : len(RATES)] / (get_rate_factor(summary.evidence_time_s.max() - START_S) * RATES))
-    return np.array(ages_s), *np.array(ratios).transpose(1, 0, 2)
+        steps.append((age_s, summary.evidence_time_s.max() - START_S, columns[:, 0, : len(RATES)] / RATES))
+    return tuple(map(np.array, zip(*steps, strict=True)))
+
+
+def record_ratios(name, seed, *, uses_evidence_time=False):
+    """Return the ages, and by age and offer the lower limit, the rate and the upper limit over the present rate.
+
+    With `uses_evidence_time`, they are over the rate at the time of the newest evidence, which the reports show too.
+    """
+    ages_s, evidence_ages_s, factors = run_scenario(name, seed)
+    true_factors = SCENARIOS[name].get_rate_factor(evidence_ages_s if uses_evidence_time else ages_s)
+    return ages_s, *(factors / np.reshape(true_factors, (-1, 1, 1))).transpose(1, 0, 2)
 
 
 def compute_coverage(ages_s, lower, upper):
@@ -135,7 +145,7 @@ def main():
     print("scenario: coverage of all offers, of the first; its last rate (range) and upper over lower limit (median)")
     with multiprocessing.Pool(5) as pool:
         for name in names:
-            runs = pool.starmap(record_ratios, [(name, seed) for seed in range(seed_count)])
+            runs = pool.map(functools.partial(record_ratios, name, uses_evidence_time=True), range(seed_count))
             coverage = np.array([compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs])
             lower, rates, upper = np.array([[each[-1, 0] for each in run[1:]] for run in runs]).T
             print(

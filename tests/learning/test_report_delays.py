@@ -155,15 +155,27 @@ def test_offer_that_had_no_redemptions_for_days_is_measured_again():
         assert rates == pytest.approx(1, abs=0.2)
 
 
+def compute_mean_coverage(name, **options):
+    runs = [late_scenarios.record_ratios(name, seed, **options) for seed in (100, 101)]
+    return np.mean([late_scenarios.compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs])
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("name", late_scenarios.SCENARIOS)
 def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
+    """The last ones are compared with the present rate, so an estimator that stops taking evidence fails."""
+    assert compute_mean_coverage(name, uses_evidence_time=True) >= 0.9
     runs = [late_scenarios.record_ratios(name, seed) for seed in (100, 101)]
-    assert np.mean([late_scenarios.compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs]) >= 0.9
     max_width = late_scenarios.SCENARIOS[name].max_width
     for _, lower, rates, upper in runs if max_width else ():
         assert rates[-1, 0] == pytest.approx(1, abs=0.35)
         assert upper[-1, 0] < max_width * lower[-1, 0]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="no late evidence arrives for days after the jump")
+def test_intervals_cover_the_present_rates_after_all_rates_jump():
+    assert all(compute_mean_coverage(name) >= 0.9 for name in ("all-rates-fall", "all-rates-rise"))
 
 
 @pytest.mark.slow
