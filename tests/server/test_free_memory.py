@@ -28,3 +28,12 @@ print(psutil.Process().memory_info().rss - start_bytes)
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc has malloc_trim")
 def test_trim_releases_the_gaps_between_live_buffers_and_what_a_thread_has_freed():
     assert int(subprocess.check_output([sys.executable, "-c", SCRIPT])) < 15_000_000
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only glibc has malloc_stats")
+@pytest.mark.parametrize("arguments", [["serve"], ["aggregator", "serve"]])
+def test_replica_starts_no_thread_before_it_shares_its_heap(arguments, tmp_path):
+    script = "import atexit, ctypes, fedbandit.cli.main as m; atexit.register(ctypes.CDLL(None).malloc_stats); m.main()"
+    command = [sys.executable, "-c", script, *arguments, tmp_path / "missing.toml"]
+    output = subprocess.run(command, capture_output=True, text=True).stderr
+    assert "missing.toml" in output and output.count("Arena ") == 1

@@ -20,6 +20,7 @@ from fedbandit.server.free_memory import share_heap_between_threads, trim_heap_p
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.https import wait_for_listener
+from fedbandit.server.json_logs import configure_json_logs
 from fedbandit.server.overload import reduce_garbage_collection
 from fedbandit.server.routes import PROBE_ROUTES, RouteContext, Routes, dispatch_request
 from fedbandit.server.workers import WorkerPool, run_until_signal
@@ -60,6 +61,7 @@ def run_replica(config_path: Path, create_service: ServiceFactory, load_witness:
     A worker that exits or hangs is restarted; other failures end the replica.
     """
     share_heap_between_threads()
+    configure_json_logs()  # It starts a thread.
     run = functools.partial(_run_replica, config_path, create_service, load_witness)
     try:
         run_until_signal(run)

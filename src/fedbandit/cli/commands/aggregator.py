@@ -22,7 +22,6 @@ from fedbandit.protocol.aggregation import AggregatorLink
 from fedbandit.protocol.codec import load_toml
 from fedbandit.server.core import run_replica
 from fedbandit.server.deployment import ClusterOptions
-from fedbandit.server.json_logs import configure_json_logs
 
 DEFAULT_PORT = 8460
 
@@ -51,7 +50,6 @@ def create_deployment(directory: Path, replica_count: int | None, hosts: tuple[s
 @click.argument("config_path", metavar="REPLICA.toml", type=click.Path(path_type=Path))
 def serve_replica(config_path: Path) -> None:
     """Run one replica of the aggregator, until SIGTERM or Ctrl-C."""
-    configure_json_logs()
     run_replica(config_path, create_aggregator)
 
 

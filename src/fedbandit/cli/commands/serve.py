@@ -7,14 +7,12 @@ import click
 from fedbandit.replication.log import Log
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.core import Service, run_replica
-from fedbandit.server.json_logs import configure_json_logs
 
 
 @click.command()
 @click.argument("config_path", metavar="REPLICA.toml", type=click.Path(path_type=Path))
 def command(config_path: Path) -> None:
     """Run one replica of the coordinator, until SIGTERM or Ctrl-C."""
-    configure_json_logs()
     run_replica(config_path, _create_service, _load_witness)
 
 
