@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import time
 import tracemalloc
 
 import msgspec
@@ -205,6 +206,21 @@ def test_new_leader_counts_the_log_from_the_snapshot_of_its_predecessor():
             await replica.commit(bytes(250_000))  # With the follower's entries, the log now exceeds the snapshot.
             while log.snapshot.position == inherited.position:
                 await replica.commit(0)
+
+    asyncio.run(asyncio.wait_for(run(), 60))
+
+
+def test_new_leader_postpones_a_due_snapshot_while_no_request_has_arrived_yet(monkeypatch):
+    monkeypatch.setattr(group_commit, "TAKEOVER_S_PER_LIMIT_BYTE", 1.0)
+    monkeypatch.setattr(group_commit, "MAX_TAKEOVER_S", 1.5)
+
+    async def run():
+        log, start_s = MemoryLog(), time.monotonic()
+        async with run_replica(log, "a", min_snapshot_interval_bytes=100_000) as replica:
+            await replica.commit(bytes(200_000))
+            while log.snapshot.position == 0:
+                await asyncio.sleep(0.01)
+        assert time.monotonic() - start_s >= 1.5
 
     asyncio.run(asyncio.wait_for(run(), 60))
 

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import io
 import logging
+import math
 import os
 import time
 from collections.abc import Awaitable, Callable
@@ -39,6 +40,9 @@ BURST_BYTES_PER_S = 2_000_000
 BURST_CHECK_INTERVAL_S = 0.25
 MAX_BURST_LOG_FACTOR = 3
 """While the log grows faster than `BURST_BYTES_PER_S`, a snapshot waits for this multiple of the log's limit."""
+TAKEOVER_S_PER_LIMIT_BYTE = 4e-8
+MAX_TAKEOVER_S = 3.0
+"""A new leader's first seconds count as a burst, because the requests that waited for the election are yet to come."""
 LEADERSHIP_POLL_INTERVAL_S = 0.25
 
 Callback = Callable[[bool], None]
@@ -254,13 +258,15 @@ class GroupCommit(Generic[MachineT]):
             self._log_size.record_snapshot(await self.log.read_snapshot_info())
         return self._log_size.is_over_limit
 
-    async def _wait_for_end_of_burst(self) -> None:
+    async def _wait_for_end_of_burst(self, leading_since_s: float) -> None:
         """A snapshot costs a saturated leader a tenth of its throughput."""
         size = self._log_size
+        takeover_end_s = leading_since_s + min(MAX_TAKEOVER_S, TAKEOVER_S_PER_LIMIT_BYTE * size.limit_bytes)
         while self.is_leading and size.byte_count < MAX_BURST_LOG_FACTOR * size.limit_bytes:
             start_bytes = size.byte_count
             await asyncio.sleep(BURST_CHECK_INTERVAL_S)
-            if size.byte_count - start_bytes < BURST_BYTES_PER_S * BURST_CHECK_INTERVAL_S:
+            is_slow = size.byte_count - start_bytes < BURST_BYTES_PER_S * BURST_CHECK_INTERVAL_S
+            if is_slow and time.monotonic() >= takeover_end_s:
                 return
 
     async def _advance_position(self) -> None:
@@ -272,12 +278,15 @@ class GroupCommit(Generic[MachineT]):
 
     async def _save_snapshots(self) -> None:
         """Replace the log by a snapshot if it is damaged, and on the leader whenever it has outgrown the last one."""
+        leading_since_s = math.inf
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(SNAPSHOT_RETRY_DELAY_S):
                     await self._is_snapshot_due.wait()
-            if is_due := self._log_size.is_over_limit and await self._check_log_size() and self.is_leading:
-                await self._wait_for_end_of_burst()
+            is_due = self._log_size.is_over_limit and await self._check_log_size()
+            leading_since_s = min(leading_since_s, time.monotonic()) if self.is_leading else math.inf
+            if is_due := is_due and self.is_leading:
+                await self._wait_for_end_of_burst(leading_since_s)
             if is_repair := self.has_state and self.log.get_status().needs_snapshot:
                 await self._advance_position()
             if (is_due and self.is_leading) or is_repair:

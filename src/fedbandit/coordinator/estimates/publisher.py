@@ -14,7 +14,7 @@ from fedbandit.coordinator.state.commands import ReportEstimatorFailure
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.codec import encode_message
-from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.group_commit import MAX_TAKEOVER_S, GroupCommit
 from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.pacing import pace_steps
 from fedbandit.server.channel import Channel
@@ -34,6 +34,8 @@ MAX_LOGGED_BYTES_PER_S = 1_000_000
 SLOW_JOB_S = 120.0
 JOB_TIMEOUT_S = 600.0
 RESTART_DELAY_S = 5.0
+FIRST_JOB_DELAY_S_PER_STORE = 25e-6
+"""The first job reads every store and row. The requests that have waited for the election go before it."""
 TRANSFER_INTERVAL_S = 600.0
 """A replica whose estimator fails gives up the leadership at most this often, because the others' may fail too."""
 
@@ -119,6 +121,7 @@ async def _run_jobs(
 
     machine = group_commit.replicated.machine
     generation = get_generation()
+    await asyncio.sleep(min(MAX_TAKEOVER_S, FIRST_JOB_DELAY_S_PER_STORE * len(machine.state.accounts)))
     while group_commit.is_leading and get_generation() == generation:
         if not is_estimation_due(machine.state):
             await asyncio.sleep(POLL_INTERVAL_S)
