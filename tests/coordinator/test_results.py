@@ -146,6 +146,18 @@ def test_valuable_offer_without_evidence_makes_no_gain_negative():
     assert chain.get_estimates()["cocoa"].rate is None and gain.gain_lower < gain.gain and gain.gain > 0
 
 
+def test_offer_that_returns_with_a_new_start_is_as_uncertain_as_one_that_was_not_measured():
+    chain = Chain(60)
+    for _ in range(3):
+        chain.run_day()
+    chain.wait_days(40)
+    expected = chain.get_estimates()["tea"]
+    chain.apply_change(changes.UpsertOffers((Offer("tea", start_s=chain.time_s),)))
+    chain.run_estimator()
+    tea = chain.get_estimates()["tea"]
+    assert (tea.rate_lower, tea.rate_upper) == pytest.approx((expected.rate_lower, expected.rate_upper), rel=0.02)
+
+
 def test_offer_that_ends_last_is_not_the_winner():
     chain = Chain(offers=[Offer("tea", end_s=get_day_start_s(1)), Offer("coffee", end_s=get_day_start_s(1))])
     chain.run_day()

@@ -146,7 +146,9 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
     dynamics, days = paths.dynamics, _get_step_days(paths, now_s)[:, None]
     exposure = counts.exposure * np.exp(paths.level)[:, None, None]
     pooled = Counts(counts.observed.sum(axis=1), (exposure * np.exp(paths.segment)).sum(axis=1))
-    offer_days = days * (paths.bin_start_s[1:, None] > prior.start_s) * (paths.bin_start_s[1:, None] < prior.end_s)
+    # `start_s` is that of the latest run. The walk of an offer that has returned begins with its first rows.
+    has_started = (paths.bin_start_s[1:, None] > prior.start_s) | (pooled.exposure.cumsum(axis=0)[:-1] > 0)
+    offer_days = days * has_started * (paths.bin_start_s[1:, None] < prior.end_s)
     offer, steps = paths.offer, paths.steps
     for _ in range(2):
         precision, score = linearize_counts(*pooled, offer)
