@@ -60,7 +60,7 @@ def _serve_stores(counts, scores, multipliers, values, capped, quotas, use, time
 
 class InformedStores(Learner):
     def __init__(self, campaign: Campaign, settings: Settings) -> None:
-        self._campaign, self._grants = campaign, Grants(campaign, np.random.default_rng(settings.seed))
+        self._campaign, self._grants = campaign, Grants(campaign, settings, np.random.default_rng(settings.seed))
         self._capped = np.full(campaign.offer_count, -1)
         self._capped[self._grants.offers] = np.arange(len(self._grants.offers))
         self._use, self._checkout_counts = np.zeros(self._grants.quotas.shape), np.zeros(self._grants.shares.shape)

@@ -69,7 +69,6 @@ def test_power_cut_after_closing_time_wastes_one_print(tmp_path):
     assert chain.print_count == 30 - 5
 
 
-@pytest.mark.xfail(strict=True, reason="a store without a redemption quota cannot use its print quota")
 def test_print_cap_is_delivered_beside_a_redemption_cap_below_the_number_of_stores(tmp_path):
     chain = Chain(tmp_path, replace(CAPPED, print_cap=24, redemption_cap=2), store_count=6)
     chain.synchronize_stores()

@@ -31,8 +31,8 @@ INTERVAL_S = DAY_S / CHECKOUTS_PER_DAY
 class RecordingStore(MatchedStore):
     """Records the match level of each decision for offer 0."""
 
-    def __init__(self, quota, **options):
-        super().__init__(RATES, has_view=True, **options)
+    def __init__(self, quota, rates=RATES, **options):
+        super().__init__(rates, has_view=True, **options)
         self.levels, add_checkout = [], self.learner.add_checkout
 
         def record_checkout(offer_id, level):
@@ -85,6 +85,17 @@ def test_redemption_quota_counts_the_open_redemptions(quota, delay_s, store_coun
         redemption_count += sum(call.args[0] == "0" for call in add_redemption.call_args_list)
         redemption_count += sum(report[1] == "0" for report in store._reports)
     assert redemption_count / (quota * store_count) == pytest.approx(1.0, abs=0.12 if delay_s else 0.0)
+
+
+@pytest.mark.parametrize("end_s", [START_S + 4 * DAY_S, math.inf])
+@pytest.mark.parametrize(("quota", "min_count", "max_count"), [(150, 143, 150), (20_000, 0, 40)])
+def test_store_without_levels_uses_its_quota_of_a_second_best_offer_if_the_cap_binds(
+    quota, min_count, max_count, end_s
+):
+    """Other stores prefer such an offer, and cannot print more than their own quotas."""
+    store = RecordingStore(Quota(prints=quota, start_s=START_S, end_s=end_s), np.outer(LIFTS, [0.02, 0.04, 0.01, 0.01]))
+    store.serve_checkouts(4 * CHECKOUTS_PER_DAY, INTERVAL_S, matched_share=0.0)
+    assert min_count <= len(store.levels) <= max_count
 
 
 def test_exhausted_and_blocked_offers_are_never_selected():

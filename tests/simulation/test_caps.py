@@ -9,6 +9,7 @@ from click.testing import CliRunner
 from scipy.optimize import linprog
 
 from fedbandit.cli.main import main
+from fedbandit.learning.constants import DEFAULT_RATE
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import InputError
 from fedbandit.simulation.attainable_value import compute_attainable_values, compute_demand
@@ -110,6 +111,15 @@ def test_small_redemption_cap_holds_with_late_redemptions():
     workload = generate_retail_chain(replace(CHAIN, store_count=200, day_count=8, checkouts_per_day=(80.0, 200.0)), 2)
     workload = set_caps(workload, redemptions={int(compute_demand(workload)[1].argmax()): 800})
     result = simulate_learner(workload, "local-only", replace(SETTINGS, redemption_delay_s=DAY_S))
+    assert 0.85 < result.statistics["max_redemption_delivery"] < 1.1  # Its deviation is 4%.
+
+
+def test_small_redemption_cap_holds_if_the_prior_underrates_a_short_offer_with_late_redemptions():
+    chain = replace(CHAIN, store_count=400, day_count=7, checkouts_per_day=(1200.0, 2400.0), has_contexts=False)
+    workload = generate_retail_chain(replace(chain, active_offer_count=3), 0)
+    rates = np.tile(np.float32([3, 0.5, 0.5]) * DEFAULT_RATE, (1, chain.store_count, 1))
+    workload = set_caps(replace(workload, redemption_rate=rates, offer_value=np.ones(3)), redemptions={0: 2000})
+    result = simulate_learner(workload, "local-only", replace(SETTINGS, redemption_delay_s=4 * DAY_S))
     assert 0.85 < result.statistics["max_redemption_delivery"] < 1.1  # Its deviation is 4%.
 
 

@@ -26,6 +26,12 @@ SETTLED_STORE_SHARE = 0.9
 """If so many stores report a settled rate, waiting for better weights gains nothing."""
 SETTLED_PERCENT = 80
 """The rest is kept for new and wiped stores."""
+LATE_QUOTA_PER_WINDOW, MAX_LATE_QUOTA = 10.0, 40.0
+"""The redemptions that a store needs to learn its rate in time: per outcome window in the offer's life, and at most."""
+MAX_QUOTA_PER_CHECKOUT = 0.005
+"""A cap is concentrated no further, because a store might lack the customers for its quota."""
+MIN_PAIRED_QUOTA = 3.0
+"""The mean redemption quota beside a print quota, which is of no use in a store that rounding has left none."""
 
 _GOLDEN_GAMMA, _FIRST_MULTIPLIER, _SECOND_MULTIPLIER = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
 
@@ -59,6 +65,32 @@ def compute_offsets(seeds: NDArray[np.uint64], store_indexes: NDArray[np.uint64]
     state = (state ^ state >> np.uint64(27)) * np.uint64(_SECOND_MULTIPLIER)
     offsets: FloatArray = (state >> np.uint64(12)) / 2.0**52
     return offsets
+
+
+def compute_ranks(offer_numbers: NDArray[np.uint64], store_indexes: NDArray[np.uint64]) -> FloatArray:
+    """Return the order in [0, 1) in which stores take part in an offer's small cap. It is the same in every tranche."""
+    return compute_offsets(offer_numbers * np.uint64(_FIRST_MULTIPLIER), store_indexes)
+
+
+def compute_min_quota(*, has_print_cap: bool, window_s: float, life_s: float, checkouts_per_day: float) -> float:
+    """Return the mean redemption quota below which a cap goes to fewer stores.
+
+    Args:
+        window_s: The offer's outcome window.
+        life_s: Infinite without an end. A store can then wait for its reports.
+        checkouts_per_day: The stores' mean, or infinity while none has reported one.
+    """
+    late_quota = min(LATE_QUOTA_PER_WINDOW * window_s / life_s, MAX_LATE_QUOTA)
+    usable_quota = MAX_QUOTA_PER_CHECKOUT * checkouts_per_day * life_s / DAY_S
+    return max(min(late_quota, usable_quota), MIN_PAIRED_QUOTA * has_print_cap)
+
+
+def find_max_rank(ranks: FloatArray, redemption_cap: float, min_quota: float) -> float:
+    """Return the highest of `ranks` that takes part, or 1 for all. A `redemption_cap` of 0 stands for none."""
+    if not 0 < redemption_cap < min_quota * len(ranks) or min_quota <= 1:
+        return 1.0
+    index = max(0, int(redemption_cap / min_quota) - 1)
+    return float(np.partition(ranks, index)[index])
 
 
 def compute_quotas(scales: FloatArray | float, weights: FloatArray | float, offsets: FloatArray) -> IntArray:

@@ -10,6 +10,7 @@ from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.active_offers import compute_relative_values
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.matching.ranking import BATCH_GROWTH
+from fedbandit.learning.store.pacing import summarize_offers
 from fedbandit.learning.store.posterior import refresh_posterior
 from fedbandit.learning.store.priors import Offers, StorePriors
 from fedbandit.learning.view import delay
@@ -70,7 +71,7 @@ class StorePopulation:
         self._queue = RedemptionQueue()
         """Its entries have the offer times `MATCH_LEVEL_COUNT`, plus the match level, for an offer."""
         self.lifts: PopulationLifts | None = None
-        self.quotas = None if campaign.caps is None else PopulationQuotas(campaign, self._weights, self._rng)
+        self.quotas = None if campaign.caps is None else PopulationQuotas(campaign, settings, self._weights, self._rng)
         self._step_s = -1.0
 
     def set_model(self, stores: IntArray, model: SegmentModel) -> None:
@@ -254,7 +255,11 @@ class StorePopulation:
             if self.lifts is not None:
                 self.lifts.refresh_stores(stores, evidence, refresh, self.priors, slots)
             if self.quotas is not None:
-                self.quotas.record_refresh(stores, self.offers, evidence, refresh.reported_shares)
+                matched_share = float(self.lifts is not None)
+                summary = summarize_offers(
+                    evidence, schedule, refresh, self._offer_facts.values, self.priors.delay_size[slots], matched_share
+                )
+                self.quotas.record_refresh(stores, self.offers, summary)
             self.evidence[:, stores], self.schedule[:, stores] = evidence, schedule
             self.index_table[:, stores], self._has_stale_indexes[stores] = refresh.index_table, True
             self._applied_priors[:, stores] = self.priors.rate[slots], self.priors.variance[slots]

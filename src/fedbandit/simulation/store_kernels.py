@@ -41,7 +41,7 @@ class PaceArrays(NamedTuple):
     Attributes:
         indexes: By column, the capped offer, or -1.
         private_limits: The print quotas, less what the reserves of shared decisions have left.
-        redemptions: The results of `count_redemptions` at the last refresh.
+        summary: The results of `summarize_offers` at the last refresh.
     """
 
     indexes: IntArray
@@ -49,14 +49,15 @@ class PaceArrays(NamedTuple):
     private_limits: FloatArray
     redemption_quotas: FloatArray
     time_shares: FloatArray
+    durations_s: FloatArray
     print_counts: FloatArray
-    redemptions: FloatArray
+    summary: FloatArray
     parameters: PacingParameters
 
     @classmethod
     def create_unlimited(cls, column_count: int) -> "PaceArrays":
         table = np.zeros((0, 0))
-        return cls(np.full(column_count, -1), table, table, table, table, table, table[None], pacing.PACING)
+        return cls(np.full(column_count, -1), table, table, table, table, table, table, table[None], pacing.PACING)
 
 
 class StepArrays(NamedTuple):
@@ -136,8 +137,9 @@ def compute_column_pace(table: Table, quotas: PaceArrays, store: int, column: in
         return 0.0
     time_share, parameters = quotas.time_shares[store, capped], quotas.parameters
     use = estimate_redemptions(
-        quotas.redemptions[0, store, capped],
-        quotas.redemptions[1, store, capped],
+        quotas.summary[pacing.REPORTED, store, capped],
+        quotas.summary[pacing.OPEN_EXPOSURE, store, capped],
+        quotas.summary[pacing.MATURE_EXPOSURE, store, capped],
         np.float64(table[layout.NEW_COUNT, store, column]),
         np.float64(table[layout.NEW_REDEEMED, store, column]),
         np.float64(table[layout.SUCCESSES, store, column]),
@@ -145,9 +147,11 @@ def compute_column_pace(table: Table, quotas: PaceArrays, store: int, column: in
         np.float64(table[layout.MATURITY, store, column]),
         parameters,
     )
-    print_count = quotas.print_counts[store, capped]
-    pace: float = compute_pace(quotas.print_quotas[store, capped], print_count, time_share, parameters)
-    return pace * compute_pace(quotas.redemption_quotas[store, capped], use, time_share, parameters)
+    print_count, duration_s = quotas.print_counts[store, capped], quotas.durations_s[store, capped]
+    demand = duration_s * quotas.summary[pacing.PRINT_DEMAND, store, capped]
+    pace: float = compute_pace(quotas.print_quotas[store, capped], print_count, demand, time_share, parameters)
+    demand = duration_s * quotas.summary[pacing.REDEMPTION_DEMAND, store, capped]
+    return pace * compute_pace(quotas.redemption_quotas[store, capped], use, demand, time_share, parameters)
 
 
 @register_callee

@@ -5,10 +5,8 @@ import numpy as np
 from fedbandit.learning import quotas
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import pacing
-from fedbandit.learning.store import state as layout
-from fedbandit.learning.store.state import Table
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.simulation.engine import Step
+from fedbandit.simulation.engine import Settings, Step
 from fedbandit.simulation.store_kernels import PaceArrays
 from fedbandit.simulation.workload import Campaign
 
@@ -24,8 +22,8 @@ class Grants:
         quotas, shares: As each store last received them. The second is the granted share of the caps.
     """
 
-    def __init__(self, campaign: Campaign, rng: np.random.Generator) -> None:
-        caps = np.array(campaign.caps)
+    def __init__(self, campaign: Campaign, settings: Settings, rng: np.random.Generator) -> None:
+        caps, self._window_s = np.array(campaign.caps), settings.outcome_window_s
         self.offers = np.flatnonzero(np.isfinite(caps).any(axis=0))
         self._caps, self._rng = caps[:, self.offers], rng
         self.start_s, self.end_s = np.maximum(campaign.offer_start_s[self.offers], 0), campaign.offer_end_s[self.offers]
@@ -62,6 +60,14 @@ class Grants:
             )
             weights[is_known] = np.exp2(np.rint(steps) / RATE_STEPS_PER_DOUBLING)
             weights[~is_known] = np.quantile(weights[is_known], 0.25)
+        min_quota = quotas.compute_min_quota(
+            has_print_cap=bool(np.isfinite(self._caps[0, index])),
+            window_s=self._window_s,
+            life_s=self.end_s[index] - self.start_s[index],
+            checkouts_per_day=weights.mean() if is_known.any() else np.inf,
+        )
+        ranks = quotas.compute_ranks(self.offers[[index]].astype(np.uint64), np.arange(len(weights), dtype=np.uint64))
+        weights *= ranks <= quotas.find_max_rank(ranks, self._caps[1, index], min_quota)
         seed, self._percents[index], self._is_outdated[:] = int(self._rng.integers(2**63)), percent, True
         for kind in np.flatnonzero(np.isfinite(self._caps[:, index])):
             granted = self._granted[kind, :, index]
@@ -72,12 +78,12 @@ class Grants:
 class PopulationQuotas:
     """What the decisions of a `StorePopulation` need to keep to `Grants`. Its members are the stores with a weight."""
 
-    def __init__(self, campaign: Campaign, weights: FloatArray, rng: np.random.Generator) -> None:
-        self._grants, self._weights, self._stores = Grants(campaign, rng), weights, np.flatnonzero(weights)
+    def __init__(self, campaign: Campaign, settings: Settings, weights: FloatArray, rng: np.random.Generator) -> None:
+        self._grants, self._weights, self._stores = Grants(campaign, settings, rng), weights, np.flatnonzero(weights)
         self._indexes = np.full(campaign.offer_count, -1)
         self._indexes[self._grants.offers] = np.arange(len(self._grants.offers))
         shape = len(self._stores), len(self._grants.offers)
-        self._print_counts, self._redemptions = np.zeros(shape), np.zeros((2, *shape))
+        self._print_counts, self._summary = np.zeros(shape), np.zeros((pacing.SUMMARY_ROW_COUNT, *shape))
         self._shared_counts = np.zeros(self._grants.shares.shape)
         """By store. They are public, so they include the planned decisions for ineligible customers."""
         self._shared_shares = np.zeros(len(self._grants.offers))
@@ -109,10 +115,9 @@ class PopulationQuotas:
         cells = np.searchsorted(self._stores, stores[is_counted]), self._indexes[offers[is_counted]]
         np.add.at(self._print_counts, cells, shown[is_counted])
 
-    def record_refresh(self, members: IntArray, offers: IntArray, evidence: Table, reported_shares: Table) -> None:
+    def record_refresh(self, members: IntArray, offers: IntArray, summary: FloatArray) -> None:
         columns = np.flatnonzero(self._indexes[offers] >= 0)
-        counts = pacing.count_redemptions(evidence[: layout.OFFSET_S, :, columns], reported_shares[:, columns])
-        self._redemptions[:, members[:, None], self._indexes[offers[columns]]] = counts
+        self._summary[:, members[:, None], self._indexes[offers[columns]]] = summary[..., columns]
 
     def create_arrays(self, offers: IntArray, now_s: float) -> PaceArrays:
         """Return the state for private decisions at `now_s`, in a table with the columns `offers`."""
@@ -128,7 +133,8 @@ class PopulationQuotas:
             np.ascontiguousarray(schedule.prints - reserves),
             np.ascontiguousarray(schedule.redemptions),
             pacing.compute_time_share(schedule.end_s, schedule.duration_s, np.array(now_s)),
+            np.ascontiguousarray(schedule.duration_s),
             self._print_counts,
-            self._redemptions,
+            self._summary,
             pacing.PACING,
         )

@@ -32,7 +32,7 @@ from fedbandit.coordinator.caps.suspension import is_offer_suspended
 from fedbandit.coordinator.holdout.assignment import uses_existing_system
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.learning import quotas as schedule
-from fedbandit.learning.arrays import BoolArray
+from fedbandit.learning.arrays import BoolArray, IndexArray
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 
@@ -54,6 +54,8 @@ class _DueTranche(NamedTuple):
     is_final: bool
     """Whether half of the offer's life has passed. The stores that have never claimed then lose their part."""
     is_served_by_holdout: bool
+    life_s: float
+    """Infinite without an end."""
 
 
 def plan_grants(state: CoordinatorState) -> Iterator[GrantRound | ReclaimQuotas | None]:
@@ -118,7 +120,8 @@ def _list_tranches(state: CoordinatorState, time_factor: float) -> list[_DueTran
         claiming_progress = claiming_s / min(life_s, schedule.UNDATED_LIFE_S)  # After a restore, stores claim again.
         is_final = min(progress, claiming_progress) * time_factor >= schedule.STAGE_PROGRESS[-1]
         is_served_by_holdout = offer.offer_id in fixed_ids or (offer.end_s or math.inf) > fixed_end_s
-        tranches.append(_DueTranche(offer, percent, (print_count, redemption_count), is_final, is_served_by_holdout))
+        counts, life_s = (print_count, redemption_count), life_s if has_end else math.inf
+        tranches.append(_DueTranche(offer, percent, counts, is_final, is_served_by_holdout, life_s))
     return tranches
 
 
@@ -191,6 +194,21 @@ class _StoreTable:
         max_class = int(known[len(known) // 2]) + MAX_CLASSES_ABOVE_MEDIAN
         return np.asarray(np.where(classes > 0, np.minimum(classes, max_class), known[len(known) // 4]), np.uint8)
 
+    def limit_stores(
+        self, tranche: _DueTranche, indexes: IndexArray, rate_classes: NDArray[np.uint8]
+    ) -> tuple[IndexArray, float]:
+        """Return those of `indexes` that share a small redemption cap, and their highest rank."""
+        offer, has_rates = tranche.offer, bool((rate_classes > 1).any())
+        min_quota = schedule.compute_min_quota(
+            has_print_cap=offer.print_cap is not None,
+            window_s=offer.outcome_window_s,
+            life_s=tranche.life_s,
+            checkouts_per_day=WEIGHTS[rate_classes[indexes]].mean() if has_rates else math.inf,
+        )
+        ranks = schedule.compute_ranks(np.array([offer.number], np.uint64), indexes.astype(np.uint64))
+        max_rank = schedule.find_max_rank(ranks, offer.redemption_cap or 0, min_quota)
+        return indexes[ranks <= max_rank], max_rank
+
     def _get_mask(self, name: str, *, is_tag: bool) -> BoolArray:
         if (mask := self._masks.get((is_tag, name))) is None:
             mask = self._masks[is_tag, name] = np.zeros(len(self._reports), bool)
@@ -211,7 +229,8 @@ def _build_round(stores: _StoreTable, due: list[_DueTranche], epoch: int, number
         ) > MAX_ROUND_MASK_BYTES:
             continue
         digest = hashlib.blake2b(f"{epoch}/{number}/{tranche.offer.offer_id}".encode(), digest_size=8).digest()
-        seed, indexes = int.from_bytes(digest), np.flatnonzero(is_selected)
+        seed = int.from_bytes(digest)
+        indexes, max_rank = stores.limit_stores(tranche, np.flatnonzero(is_selected), rate_classes)
         offsets = schedule.compute_offsets(np.array([seed], np.uint64), indexes.astype(np.uint64))
         weights = WEIGHTS[rate_classes[indexes]]
         scales, counts = zip(
@@ -223,7 +242,7 @@ def _build_round(stores: _StoreTable, due: list[_DueTranche], epoch: int, number
                 mask_indexes.setdefault(mask, len(mask_indexes)),
                 stores.includes_unclaimed(is_selected),
             )
-            rows.append((tranche.offer.number, mask_index, tranche.percent, is_open, seed, scales, counts))
+            rows.append((tranche.offer.number, mask_index, tranche.percent, is_open, seed, scales, counts, max_rank))
         if len(rows) == MAX_ROUND_TRANCHE_COUNT:
             break
     return Round(number, rate_classes.tobytes(), tuple(mask_indexes), np.array(rows, TRANCHE_ROW).tobytes())
@@ -237,6 +256,8 @@ def _plan_reclaim(state: CoordinatorState, old: Round) -> Iterator[ReclaimQuotas
     for row in old.rows:
         yield None
         indexes = np.flatnonzero(is_unclaimed & unpack_mask(old.masks[row["mask_index"]], store_count))
+        ranks = schedule.compute_ranks(np.array([row["offer_number"]]), indexes.astype(np.uint64))
+        indexes = indexes[ranks <= row["max_rank"]]
         offsets = schedule.compute_offsets(np.array([row["seed"]]), indexes.astype(np.uint64))
         prints, redemptions = schedule.compute_quotas(row["scales"][:, None], weights[indexes], offsets).sum(axis=1)
         counts.append((int(prints), int(redemptions)))

@@ -25,9 +25,13 @@ TRANCHE_ROW = np.dtype(
         ("seed", "<u8"),
         ("scales", "<f8", 2),
         ("counts", "<i8", 2),
+        ("max_rank", "<f8"),
     ]
 )
-"""The pairs are for prints and for redemptions. `counts` is the sum of the quotas at `scales`."""
+"""The pairs are for prints and for redemptions. `counts` is the sum of the quotas at `scales`.
+
+A store of the mask takes part if `compute_ranks` gives it at most `max_rank`.
+"""
 
 WEIGHTS = np.array([0.0, *(2.0 ** (n // 2) * (1.0, 1.4142135623730951)[n % 2] for n in range(MAX_RATE_CLASS))])
 """By rate class. They are exact, so every replica computes the same quotas."""

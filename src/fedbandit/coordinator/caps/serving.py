@@ -4,7 +4,7 @@ import numpy as np
 
 from fedbandit.coordinator.caps.records import WEIGHTS
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.learning.quotas import compute_offsets, compute_quotas
+from fedbandit.learning.quotas import compute_offsets, compute_quotas, compute_ranks
 from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant
 from fedbandit.protocol.view import KnownSections
 
@@ -32,8 +32,10 @@ def build_quota_grant(state: CoordinatorState, store_index: int, known: KnownSec
             continue
         if not all(is_included):
             rows = rows[np.array(is_included, bool)[rows["mask_index"]]]
-        offsets = compute_offsets(rows["seed"], np.array([store_index], np.uint64))
-        counts = compute_quotas(rows["scales"].T, WEIGHTS[each.rate_classes[store_index]], offsets).tolist()
+        indexes = np.array([store_index], np.uint64)
+        is_selected = compute_ranks(rows["offer_number"], indexes) <= rows["max_rank"]
+        weights = WEIGHTS[each.rate_classes[store_index]] * is_selected
+        counts = compute_quotas(rows["scales"].T, weights, compute_offsets(rows["seed"], indexes)).tolist()
         grant.offer_numbers.extend(rows["offer_number"].tolist())
         grant.print_counts.extend(counts[0])
         grant.redemption_counts.extend(counts[1])

@@ -25,10 +25,13 @@ class _CappedOffer:
     duration_s: float
     reported: float
     open_exposure: float
+    mature_exposure: float
+    print_demand: float
+    redemption_demand: float
 
 
 class PacedRanking(MatchedRanking):
-    """`quotas` are by column, for active offers. `redemptions` has the rows of `count_redemptions`, by column.
+    """`quotas` are by column, for active offers. `summary` has the rows of `summarize_offers`, by column.
 
     A redemption of a decision before the last refresh was expected there, so it changes no pace until the next.
     """
@@ -40,7 +43,7 @@ class PacedRanking(MatchedRanking):
         values: FloatArray,
         factors: FloatArray,
         quotas: Mapping[int, Quota],
-        redemptions: FloatArray,
+        summary: FloatArray,
         blocked_ids: Collection[str],
         now_s: float,
     ) -> None:
@@ -48,13 +51,15 @@ class PacedRanking(MatchedRanking):
         prints, redemption_quotas, start_s, end_s, print_counts, shares = np.array([*quotas.values()], float).T
         schedule = Schedule.create(prints, redemption_quotas, start_s, end_s, shares)
         time_shares = compute_time_share(schedule.end_s, schedule.duration_s, np.array(now_s))
-        use = estimate_redemptions(*redemptions[:, columns], *table[_RATE_ROWS][:, columns], parameters)  # type: ignore[call-arg]
+        reports, demands = np.split(summary[:, columns], [pacing.PRINT_DEMAND])
+        demands *= np.where(np.isfinite(end_s), schedule.duration_s, np.maximum(now_s - start_s, 0.0))
+        use = estimate_redemptions(*reports, *table[_RATE_ROWS][:, columns], parameters)  # type: ignore[call-arg]
         paces = np.ones(len(values))
-        paces[columns] = compute_pace(schedule.prints, print_counts, time_shares, parameters)
-        paces[columns] *= compute_pace(schedule.redemptions, use, time_shares, parameters)
+        paces[columns] = compute_pace(schedule.prints, print_counts, demands[0], time_shares, parameters)
+        paces[columns] *= compute_pace(schedule.redemptions, use, demands[1], time_shares, parameters)
         paces[columns] *= [offer_ids[column] not in blocked_ids for column in columns]
         super().__init__(offer_ids, table, values, factors, paces)
-        rows = np.vstack([values[columns], *schedule, redemptions[:, columns]]).T.tolist()
+        rows = np.vstack([values[columns], *schedule, reports, demands]).T.tolist()
         self._capped = {column: _CappedOffer(*row) for column, row in zip(columns, rows, strict=True)}
         self._print_counts: dict[int, float] = dict(zip(columns, print_counts.tolist(), strict=True))
         self._blocked_columns = {column for column in columns if offer_ids[column] in blocked_ids}
@@ -86,10 +91,13 @@ class PacedRanking(MatchedRanking):
         value = 0.0 if column in self._blocked_columns else offer.value
         time_share = compute_time_share(offer.end_s, offer.duration_s, self._now_s)
         if offer.print_quota < pacing.UNLIMITED:
-            value *= compute_pace(offer.print_quota, self._print_counts[column], time_share, parameters)
+            value *= compute_pace(
+                offer.print_quota, self._print_counts[column], offer.print_demand, time_share, parameters
+            )
         if offer.redemption_quota < pacing.UNLIMITED:
             rates = map(self._counters[column].__getitem__, _RATE_ROWS)
-            use = estimate_redemptions(offer.reported, offer.open_exposure, *rates, parameters)  # type: ignore[call-arg, arg-type]
-            value *= compute_pace(offer.redemption_quota, use, time_share, parameters)
+            reports = offer.reported, offer.open_exposure, offer.mature_exposure
+            use = estimate_redemptions(*reports, *rates, parameters)  # type: ignore[call-arg, arg-type]
+            value *= compute_pace(offer.redemption_quota, use, offer.redemption_demand, time_share, parameters)
         if abs(value - self._values[column]) > PACE_TOLERANCE * value:
             self.set_value(column, value)

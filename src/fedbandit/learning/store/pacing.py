@@ -16,7 +16,10 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, Number
 from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.cohorts import get_checkouts_per_s
+from fedbandit.learning.store.posterior import Refresh
 from fedbandit.learning.store.state import Table
+from fedbandit.learning.view.delay import compute_relative_variance
 from fedbandit.protocol.clock import HOUR_S
 
 UNLIMITED = 1e18
@@ -27,6 +30,8 @@ OPEN_SHARED_SHARE = 0.03
 """The same for an offer without an end, whose reserve is never released."""
 MAX_EARLY_END_S, MAX_EARLY_END_SHARE = 12 * HOUR_S, 0.1
 """The schedule ends this early, because a store may be closed in an offer's last hours."""
+SUMMARY_ROW_COUNT = 5
+REPORTED, OPEN_EXPOSURE, MATURE_EXPOSURE, PRINT_DEMAND, REDEMPTION_DEMAND = range(SUMMARY_ROW_COUNT)
 _MIN_SHARE = 1e-9
 
 
@@ -34,10 +39,15 @@ class PacingParameters(NamedTuple):
     """A tuple, because compiled code cannot see a changed global."""
 
     min_ratio: float = 0.4  # At which the pace reaches 0, so that an offer without rivals is spread over its time too.
-    boost: float = 0.5  # What a store that is just short of its quota adds to the pace.
+    boost: float = 1.0  # What a store that is just short of its quota adds to the pace.
+    demand_boost: float = 3.0  # What a store that is behind adds instead, if other stores would use its quota.
     full_boost_shortfall: float = 0.2  # Of the inverse ratio, from which it adds all of that.
-    count_margin: float = 1.15  # The redemptions that count as used for the chance in the open ones.
-    rate_margin: float = 1.5  # The standard deviations by which their rate is raised while no report confirms it.
+    demand_exponent: float = 2.0  # An offer's share of the chain's prints follows this power of its expected value.
+    count_margin: float = 1.0  # The redemptions that count as used for the chance in the open ones.
+    added_report_count: float = 1.5  # With `rate_margin`, it makes the rate of open prints an upper confidence bound.
+    rate_margin: float = 0.4  # In standard deviations of the number of reports.
+    share_margin: float = 2.0  # The same for a low reported share, until the view has fitted the delays.
+    posterior_weight: float = 0.25  # Of the posterior's counts in that rate, against 1 for the store's own.
 
 
 PACING = PacingParameters()
@@ -99,22 +109,28 @@ def compute_time_share(end_s: Number, duration_s: Number, now_s: Number) -> Numb
     return clip_share((end_s - now_s) / duration_s)
 
 
-def compute_pace(quota: Number, use: Number, time_share: Number, parameters: PacingParameters) -> Number:
+def compute_pace(
+    quota: Number, use: Number, demand: Number, time_share: Number, parameters: PacingParameters
+) -> Number:
     """Return 1 for a store that is on its schedule, less for one that is ahead, and 0 once `use` has reached `quota`.
 
-    A store that is behind may underrate the offer, so it gets more than 1. That fades with its delivery so far, so a
-    quota far above the demand changes no decision.
+    A store that is behind gets more than 1, because it may underrate the offer, and quotas follow traffic and not
+    preference. That fades with its delivery so far, and with `demand`: what an average store of its size would use
+    during the schedule without a cap. So a quota far above both changes no decision.
     """
     ratio = clip_negative(quota - use) / (quota + _MIN_SHARE) / (time_share + _MIN_SHARE)
     root = clip_negative(1.0 - clip_negative(1.0 - ratio) / (1.0 - parameters.min_ratio))
     shortfall = clip_share((1.0 - 1.0 / (ratio + _MIN_SHARE)) / parameters.full_boost_shortfall)
     delivery = clip_share(use / (quota + _MIN_SHARE) / (1.0 - time_share + _MIN_SHARE))
-    return root * root + parameters.boost * shortfall * delivery * delivery
+    boost, demand_share = parameters.boost * delivery**3, clip_share(demand / (quota + _MIN_SHARE))
+    boost = boost + clip_negative(parameters.demand_boost * demand_share * demand_share - boost)
+    return root * root + shortfall * boost
 
 
 def estimate_redemptions(
     reported: Number,
     open_exposure: Number,
+    mature_exposure: Number,
     new_count: Number,
     new_redeemed: Number,
     successes: Number,
@@ -124,24 +140,43 @@ def estimate_redemptions(
 ) -> Number:
     """Return the use of a redemption quota: the reported redemptions, the expected open ones, and a margin.
 
-    The first two arguments are the results of `count_redemptions`, and the others are rows of the index table. A store
-    can print more after too few reports, but nothing undoes too many. The margins offset that bias.
+    The first three arguments are results of `summarize_offers`, and the others are rows of the index table. The rate
+    rests mostly on the store's own reports, because an error of the view is the same in all stores and would not
+    average out. A store can print more after too few reports, but nothing undoes too many. The margins offset that.
     """
-    size = successes + new_redeemed
-    rate = size / (trials + maturity * new_count)
-    expected, reported = (open_exposure + (1.0 - maturity) * new_count) * rate, reported + new_redeemed
-    open_share = expected / (expected + reported + _MIN_SHARE)
-    margin = parameters.count_margin * abs(expected / (1.0 + expected)) ** 0.5
-    use: Number = reported + expected * (1.0 + parameters.rate_margin * open_share / size**0.5) + margin
+    reported, new_exposure, weight = reported + new_redeemed, maturity * new_count, parameters.posterior_weight
+    report_bound = reported + parameters.added_report_count + parameters.rate_margin * abs(reported) ** 0.5
+    rate = (report_bound + weight * successes) / (mature_exposure + new_exposure + weight * trials)
+    expected = (open_exposure + new_count - new_exposure) * clip_share(rate)
+    use: Number = reported + expected + parameters.count_margin * abs(expected / (1.0 + expected)) ** 0.5
     return use
 
 
-def count_redemptions(evidence: Table, reported_shares: Table) -> tuple[Table, Table]:
-    """Return the reported redemptions after a refresh, and the exposure whose redemptions are not reported yet."""
+def summarize_offers(
+    evidence: Table,
+    schedule: FloatArray,
+    refresh: Refresh,
+    values: Table,
+    delay_sizes: Table,
+    matched_shares: FloatArray | float,
+) -> FloatArray:
+    """Return what pacing needs of a refresh: the `SUMMARY_ROW_COUNT` rows, by store and offer.
+
+    They are the reported redemptions, the exposure whose redemptions are not reported yet, the other exposure, and the
+    prints and redemptions per second that an average store with this traffic would have without caps. That demand
+    counts only checkouts without match levels, where a store prefers an offer for all of its customers or for none.
+    """
     exposure, redeemed = (
         evidence[layout.get_cohort_rows(row)].sum(axis=0) for row in (layout.EXPOSURE, layout.REDEEMED)
     )
-    return redeemed, exposure * np.maximum(1.0 - reported_shares, 0.0)
+    shares = np.clip(refresh.reported_shares.astype(float), _MIN_SHARE, 1.0)
+    margins = PACING.share_margin / delay_sizes**2  # The default delays have the size 1, and err alike in all stores.
+    shares /= 1.0 + margins * (1.0 - shares) * np.sqrt(compute_relative_variance(shares, 1.0 + redeemed))
+    open_exposure = exposure * (1.0 - shares)
+    weights = (refresh.rates.astype(float) * values) ** PACING.demand_exponent
+    checkouts_per_s = get_checkouts_per_s(schedule) * (1.0 - matched_shares)
+    prints_per_s = checkouts_per_s[:, None] * weights / weights.sum(axis=1, keepdims=True)
+    return np.array([redeemed, open_exposure, exposure - open_exposure, prints_per_s, prints_per_s * refresh.rates])
 
 
 def compute_shared_share(start_s: Number, end_s: Number, now_s: float) -> FloatArray:

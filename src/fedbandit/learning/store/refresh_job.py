@@ -104,9 +104,12 @@ class RefreshJob:
             index_table[:, columns], values[columns] = refresh.index_table[:, 0], active.values
             self.rates = refresh.rates[0].astype(float)
             if self.quotas:
-                redemptions = np.zeros((2, len(values)))
-                redemptions[:, columns] = pacing.count_redemptions(active_evidence[:, 0], refresh.reported_shares[0])
-                paced = self.quotas, redemptions, self.blocked_ids, self.now_s
+                matched_shares = 0.0 if lifts is None else lifts.compute_matched_shares()
+                summary = np.zeros((pacing.SUMMARY_ROW_COUNT, 1, len(values)))
+                summary[..., columns] = pacing.summarize_offers(
+                    active_evidence, self.schedule, refresh, active.facts.values, priors.delay_size, matched_shares
+                )
+                paced = self.quotas, summary[:, 0], self.blocked_ids, self.now_s
                 self.ranking = PacedRanking(self.offer_ids, index_table, values, factors, *paced)
                 return
         self.ranking = MatchedRanking(self.offer_ids, index_table, values, factors)

@@ -81,8 +81,7 @@ def refresh_lifts(
     likelihood = Likelihood(counts, view_variance[:, None], parameters)
     posterior = likelihood.infer_lifts(initial_lifts + state.ended_forms, common_variance)
     lifts = np.exp(posterior.log_lifts)
-    matched_count, checkout_count = state.totals[: layout.SLOPE_PRECISION, :, None]
-    matched_shares = matched_count / (np.maximum(checkout_count, matched_count) + TINY)
+    matched_shares = state.compute_matched_shares()[:, None]
     view = np.log(view_rates), priors.mean_variance[slots, None]
     means = infer_mean_factors(own_counts, chain_counts * trust, posterior, view, state.totals, parameters)
     means **= matched_shares[..., None]  # A call without levels has the lift 1.

@@ -5,6 +5,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray
+from fedbandit.learning.store.likelihood import TINY
 from fedbandit.learning.store.matching import parameters
 from fedbandit.learning.store.state import Table
 
@@ -51,6 +52,12 @@ class MatchState(NamedTuple):
             np.zeros((hypothesis_count, store_count, level_count + 2, level_count + 2)),
             np.zeros((TOTAL_ROW_COUNT, store_count)),
         )
+
+    def compute_matched_shares(self) -> FloatArray:
+        """Return each store's share of checkouts with levels."""
+        matched_count, checkout_count = self.totals[:SLOPE_PRECISION]
+        shares: FloatArray = matched_count / (np.maximum(checkout_count, matched_count) + TINY)
+        return shares
 
     def select_columns(self, sources: IndexArray) -> Self:
         """Return the state with the offers in the columns `sources`. The source -1 is a new offer."""
