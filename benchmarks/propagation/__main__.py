@@ -86,6 +86,8 @@ def main(
                 Load(config.replica_urls, config.ca_certificate, chain.exchanges[:UPLOAD_COUNT], 1.0), generator_cpus
             )
             time.sleep(MIN_PHASE_S)
+            # Before the load, whose abandoned holds can fill a worker, and before a replica is killed.
+            sizes = measure_exchanges(chain.first_store_config)
             monitor = monitoring.enter_context(Monitor.for_server({cpu for cpus in cpu_sets for cpu in cpus}))
             idle_memory_bytes = monitor.memory_bytes
 
@@ -118,7 +120,6 @@ def main(
             figures = summarize_arrivals(result, changes, fault_s) | probe_figures
             slowest_period_s = max(list_main_periods_s(result, changes), key=lambda each: each[1] - each[0])
             figures["server_in_slowest_recall"] = monitor.recording.summarize_period(*slowest_period_s)
-            sizes = measure_exchanges(chain.first_store_config)
     publication_interval_s, measured_sizes = DAY_S / MAX_PUBLICATIONS_PER_DAY, sizes
     sizes = sizes._replace(model=max(sizes.model, MATURE_MODEL_BYTES))
     figures |= {
