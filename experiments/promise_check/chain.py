@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -217,7 +218,7 @@ class Chain:
     def add_gateway(self) -> None:
         name, port = f"gateway-{len(self.gateways)}", self.port + GATEWAY_OFFSET + len(self.gateways)
         self.run_command("gateways", "add", name, f"--host={HOST}", f"--port={port}", check=True)
-        path = self.directory / "gateways" / name / "gateway.toml"
+        path = shutil.copytree(self.directory / "gateways" / name, self.directory / name) / "gateway.toml"
         gateway = Service(name, [*PRODUCT_COMMAND, "gateway", path], path.with_name("log"))
 
         def insert_relay(match: re.Match) -> str:

@@ -1,7 +1,7 @@
 """Checks of decisions and operators' changes, and the list of all checks. Each yields a message for each violation."""
 
-import bisect
 import math
+import signal
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -14,6 +14,8 @@ RECALL_DEADLINE_S = 30.0
 CRASH_LOSS_S = 2.0
 """The documented 0.25 s and 0.5 s, plus the wait for a core."""
 AGE_TOLERANCE_S = 0.05
+MAX_TIME_LAG_S = 300.0
+"""The first view after a restore can have the time of the last copy of the settings."""
 END_TOLERANCE_S = 5.0
 """A store's campaign time can lag by so much."""
 
@@ -78,6 +80,13 @@ def check_view_ages(history: History) -> Iterator[str]:
             for reply in exchanges[each.store_id, tuple(each.version)]
         ):
             yield f"{each.name} at {each.time_s:.2f}: no exchange explains the age {each.age_s:.2f} of {each.version}"
+
+
+def check_logged_time(history: History) -> Iterator[str]:
+    """One wrong clock does not move the time in the views."""
+    for each in history["reply"]:
+        if each.logged_s is not None and not each.send_s - MAX_TIME_LAG_S < each.logged_s < each.time_s + 1:
+            yield f"{each.name} at {each.time_s:.2f} got the time {each.logged_s:.2f}"
 
 
 def _list_recalls(history: History) -> dict[str, list[tuple[float, float]]]:
@@ -189,13 +198,12 @@ def check_revocations(history: History) -> Iterator[str]:
 def check_outcomes_saved(history: History) -> Iterator[str]:
     """An outcome is in the store's final state, unless a crash closely followed it or the state was replaced since."""
     missing_codes = {code for audit in history["audit"] for code in audit.missing_codes}
-    kills_s, replacements_s = defaultdict(list), {each.target: each.time_s for each in history["replacement"]}
+    kills, replacements_s = defaultdict(list), {each.target: each.time_s for each in history["replacement"]}
     for kill in history["kill"]:
-        kills_s[kill.target].append(kill.time_s)
+        kills[kill.target].append(kill)
 
     def is_before_kill(name: str, time_s: float) -> bool:
-        index = bisect.bisect_left(kills_s[name], time_s)
-        return index < len(kills_s[name]) and kills_s[name][index] < time_s + CRASH_LOSS_S
+        return any(each.start_s - CRASH_LOSS_S < time_s < each.time_s + 0.1 for each in kills[name])
 
     for each in history["outcome"]:
         if (
@@ -217,8 +225,10 @@ def check_codes_unique(history: History) -> Iterator[str]:
 
 
 def check_no_errors(history: History) -> Iterator[str]:
-    """No process fails by itself."""
-    yield from (f"{each.target} exited with {each.exit_code}" for each in history["stop"] if each.exit_code)
+    """No process fails by itself. SIGTERM ends one that is still importing its modules."""
+    for each in history["stop"]:
+        if each.exit_code not in (0, -signal.SIGTERM):
+            yield f"{each.target} exited with {each.exit_code}"
     for each in history["status"]:
         if "internal error" in (each.last_error or ""):
             yield f"{each.name}: {each.last_error}"

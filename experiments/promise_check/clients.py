@@ -100,9 +100,9 @@ def describe_reply(operation: str, status: int, body: bytes) -> dict:
     reply = {"status": status, "code": None, "checksum": None, "acknowledgements": [], "granted_digest": None}
     view, acknowledgements = None, []
     if status != 200:
-        reply["code"], reply["message"], version, ledger = fields[0], fields[1], fields[3], fields[4]
+        reply["code"], reply["message"], version = fields[0], fields[1], fields[3]
     elif operation == "reserve":
-        reply["granted_digest"], version, ledger = fields[1].hex()[:16], fields[2], fields[3]
+        reply["granted_digest"], version = fields[1].hex()[:16], fields[2]
     elif operation == "view":
         view, ledger = fields[:2]
     elif operation == "upload":
@@ -112,8 +112,7 @@ def describe_reply(operation: str, status: int, body: bytes) -> dict:
     if view is not None:
         version, reply["checksum"] = view[0], None if ledger is None else view[4]
     reply["acknowledgements"] = [[sequence, digest.hex()[:16], merged] for sequence, digest, merged in acknowledgements]
-    limits = None if ledger is None else {"keyless": ledger[6:8], "increments": ledger[9:11]}
-    return reply | {"version": version, "limits": limits}
+    return reply | {"version": version, "logged_s": None if view is None else view[1]}
 
 
 class RecordingTransport(HttpsTransport):
@@ -149,6 +148,7 @@ class RecordingTransport(HttpsTransport):
         fields |= {"operation": self._operation, "send_s": self._send_s, "url": self.get_reply_url()}
         writer.write_record("reply", is_lost=is_lost, **fields)
         if crash_request.is_set() and self._operation != "view":
+            writer.write_record("kill", target=options.name, start_s=time.time())
             threading.Timer(random.uniform(0, 0.01), os.kill, (os.getpid(), signal.SIGKILL)).start()
         if is_lost:
             self.close()

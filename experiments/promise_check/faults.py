@@ -49,8 +49,9 @@ class Injector:
     @contextlib.contextmanager
     def keep_down(self, *services: Service) -> Iterator[None]:
         for service in services:
+            start_s = time.time()
             service.kill_process()
-            self.chain.writer.write_record("kill", target=service.name)
+            self.chain.writer.write_record("kill", target=service.name, start_s=start_s)
         self.wait_during_fault(3.0)
         yield
         for service in services:
@@ -91,9 +92,7 @@ class StoreInjector(Injector):
 
     def inject_crash_at_reply(self) -> None:
         self.target.process.send_signal(signal.SIGUSR1)
-        start_s = time.time()
         wait_until(lambda: self.target.process.poll() is not None, 5.0)
-        self.chain.writer.write_record("kill", target=self.target.name, start_s=start_s)
         self.inject_kill()
 
     def _copy_state(self, destination: Path) -> None:
@@ -170,7 +169,8 @@ class StoreInjector(Injector):
     def inject_clone(self) -> None:
         target, options = self.target, {name: self.target.options[name] for name in ("cost", "customer_count")}
         clone = Client(self.chain, f"{target.name}-clone-{time.time_ns() % 10**6}", target.store_id, "store", **options)
-        shutil.copy(target.directory / "store.toml", clone.directory)
+        for name in ("store.toml", "offers.initial"):
+            shutil.copy(target.directory / name, clone.directory)
         self._copy_state(clone.state_directory)
         self.chain.writer.write_record("clone", target=target.name)
         self.chain.clients.append(clone)
@@ -188,7 +188,7 @@ class CoordinatorInjector(Injector):
     def __init__(self, chain: Chain, backup_paths: list[Path], seed: str, *, has_restores: bool) -> None:
         self.fault_names = ("kill", "pause", "restart", "kill_all", "kill_child")
         if len(chain.replicas) > 1:
-            self.fault_names += ("cut", "cut_inbound", "pause_majority", "empty_disk", "old_disk")
+            self.fault_names += ("cut", "cut_inbound", "pause_majority", "empty_disk", "old_disk", "wrong_clock")
         if has_restores:
             self.fault_names += ("restore", "restore_without_settings", "restore_twice", "force_start")
         self._backup_paths = backup_paths
@@ -232,6 +232,17 @@ class CoordinatorInjector(Injector):
         self.wait_during_fault(22.0)
         for replica in self.chain.replicas:
             replica.link.list_cut_ports, replica.link.mode = None, "up"
+
+    def inject_wrong_clock(self) -> None:
+        """With `clock_origin_s` 0, `clock_scale` acts as an offset."""
+        path, offset_s = self.target.config_path, self.random.choice((40 * 86_400, 600, -7_200))
+        text = path.read_text()
+        with self.keep_down(self.target):
+            path.write_text(text.replace("clock_scale = 1.0", f"clock_scale = {1 + offset_s / time.time()}"))
+        self.chain.wait_for_replicas()
+        self.wait_during_fault(10.0)
+        with self.keep_down(self.target):
+            path.write_text(text)
 
     def inject_empty_disk(self) -> None:
         with self.keep_down(self.target):

@@ -146,6 +146,11 @@ def serve_from_expired_view(history: History) -> None:
     checkout.offer_ids, checkout.version, checkout.age_s = [AGE_LIMITED_OFFER_ID], None, MAX_VIEW_AGE_S + 1
 
 
+@expect_violation("logged_time")
+def follow_wrong_clock(history: History) -> None:
+    get_last(history, "reply", lambda each: each.logged_s).logged_s += 600
+
+
 @expect_violation("recalls")
 def serve_recalled_offer(history: History) -> None:
     checkout = get_last(history, "checkout")

@@ -27,7 +27,7 @@ class Operators:
         start_s, result = time.time(), self._chain.run_command(*arguments)
         is_confirmed, command = result.returncode == 0, " ".join(map(str, arguments))
         fields = {"settings": settings, "command": command, "error": result.stderr[-600:]}
-        fields["is_refused"] = "that stores have been granted" in result.stderr
+        fields["is_refused"] = "have been granted" in result.stderr or "cannot be lowered" in result.stderr
         self._chain.writer.write_record("change", start_s=start_s, is_confirmed=is_confirmed, **fields)
         return is_confirmed
 
@@ -81,6 +81,10 @@ class Operators:
         report = self._chain.fetch_admin_json(self._random.choice(self._chain.replicas), "caps", 2.0)
         if report and report["is_suspended"] and not self.run_change({}, "offers", "resume-caps"):
             self.run_change({}, "offers", "resume-caps", "--forfeit")
+        elif report and not report["is_suspended"] and (offer_ids := report["waiting_offer_ids"]):
+            self.run_change({}, "offers", "confirm-caps", "--new", *offer_ids)  # changes.sqlite has every earlier cap.
+            if self._random.random() < 0.5:
+                self.run_change({}, "offers", "confirm-caps", "--later")
 
     def change_stores(self) -> None:
         self.create_backup()
