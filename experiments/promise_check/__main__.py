@@ -32,11 +32,11 @@ def main(directory: Path, **options) -> None:
     for name, messages in violations.items():
         click.echo(f"VIOLATION {name}: {len(messages)}\n  " + "\n  ".join(each[:700] for each in messages[:5]))
     click.echo(json.dumps(counts))
-    undetected = [] if violations else list(iterate_undetected_mutations(records))
-    click.echo(
-        f"violations: {sum(map(len, violations.values()))}, undetected of {len(MUTATIONS)} mutations: {undetected}"
-    )
-    sys.exit(bool(violations or undetected))
+    if violations:
+        sys.exit(1)
+    undetected = list(iterate_undetected_mutations(records))
+    click.echo(f"No violation. Of {len(MUTATIONS)} falsified histories, the checks missed {undetected or 'none'}.")
+    sys.exit(bool(undetected))
 
 
 if __name__ == "__main__":

@@ -18,8 +18,8 @@ COPY_FAULTS += ["wipe_while_running", "roll_back_while_running"]
 class Injector:
     """Each `inject_NAME` method runs one fault from its start to its end."""
 
-    fault_names = ("kill", "pause", "cut", "restart")
-    interval_s = (3.0, 12.0)
+    fault_names = ("kill", "pause", "restart")
+    interval_s = (8.0, 40.0)
 
     def __init__(self, chain: Chain, target: Service, seed: str) -> None:
         self.chain, self.target, self.random = chain, target, random.Random(seed)
@@ -71,14 +71,16 @@ class Injector:
             self.wait_during_fault(8.0)
         self.chain.writer.write_record("pause", target=self.target.name, start_s=start_s)
 
+
+class LinkInjector(Injector):
+    """It runs beside the target's other injector, so processes also stop and start while they are cut off."""
+
+    fault_names, interval_s = ("cut",), (10.0, 60.0)
+
     def inject_cut(self) -> None:
         self.target.link.mode = self.random.choice(("silent", "one_way", "refused", "flaky"))
         self.wait_during_fault(15.0)
         self.target.link.mode = "up"
-
-
-class AggregatorInjector(Injector):
-    fault_names, interval_s = ("kill", "pause", "restart"), (10.0, 30.0)
 
 
 class StoreInjector(Injector):

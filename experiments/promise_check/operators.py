@@ -9,8 +9,8 @@ from pathlib import Path
 from experiments.promise_check.chain import Chain
 from experiments.promise_check.history import RECALL_OFFER_IDS
 
-CAP_PER_STORE = 50
-"""A store prints that many in about 5 s, because no other offer is worth as much."""
+CAP_PER_STORE = 90
+"""A store prints that many in about 8 s, because no other offer is worth as much."""
 DATED_LIFE_S = 40
 
 

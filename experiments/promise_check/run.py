@@ -41,11 +41,11 @@ def create_clients(chain: Chain, is_distributed: bool) -> None:
 def create_injectors(chain: Chain, operators: Operators, options: Record) -> list[faults.Injector]:
     seed = options.seed
     injectors = [faults.CoordinatorInjector(chain, operators.backup_paths, seed, has_restores=options.has_restores)]
-    injectors += [faults.AggregatorInjector(chain, each, f"{seed}/{each.name}") for each in chain.aggregators]
+    injectors += [faults.Injector(chain, each, f"{seed}/{each.name}") for each in chain.aggregators]
     for each in chain.gateways + chain.clients:
+        injectors.append(faults.LinkInjector(chain, each, f"{seed}/{each.name}/link"))
         if each in chain.gateways or each.role == "terminal":
             injectors.append(faults.Injector(chain, each, f"{seed}/{each.name}"))
-            injectors[-1].interval_s = (5.0, 30.0)
         else:
             copies_state = each.name.startswith("copied")
             injectors.append(faults.StoreInjector(chain, each, f"{seed}/{each.name}", copies_state=copies_state))
