@@ -18,9 +18,10 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.view import ViewVersion, compute_checksum
 from tests.faults import chain, events
 from tests.faults.checkers import CHECKERS, delivery, find_violations
+from tests.faults.checkers.decisions import AGE_TOLERANCE_S, check_view_age_is_not_overstated
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.checkers.totals import check_totals
-from tests.faults.history import History
+from tests.faults.history import History, ProcessRecord
 from tests.faults.in_process import Delivery, Simulation
 from tests.faults.planted_bugs import PLANTED_BUGS
 from tests.faults.remote.__main__ import find_recovery_time_s
@@ -427,6 +428,15 @@ def test_every_checker_has_a_corruption_or_a_planted_bug():
 
 def test_intact_history_passes(recorded_files):
     assert find_violations(History(recorded_files)) == []
+
+
+def test_view_age_counts_from_the_request_of_the_copy_that_asked_first(recorded_files):
+    """A clone whose process is listed first gets the same version from a later request."""
+    history = History(recorded_files)
+    last = get_last_upload(history)
+    header = replace(last.header, lineage="clone", time_s=last.sent.time_s + 2 * AGE_TOLERANCE_S)
+    history.processes.insert(0, ProcessRecord(header, [last]))
+    assert list(check_view_age_is_not_overstated(history)) == []
 
 
 @pytest.mark.parametrize("difference", [(1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1), (0, 0, 1, -1)])

@@ -1,6 +1,7 @@
 """P4: decisions go on, whatever happens to the network, and report how stale their view is."""
 
 import bisect
+from collections import defaultdict
 from collections.abc import Iterator
 
 from fedbandit.protocol.messages import RESERVE_PATH
@@ -69,19 +70,20 @@ def _get_first_decision_s(process: ProcessRecord) -> float:
 
 def check_view_age_is_not_overstated(history: History) -> Iterator[str]:
     """A decision's view age is at most the time since the store first asked for its version, less the hold."""
-    earliest_request_times_s = {}
+    request_times_s = defaultdict(dict)  # By lineage, because a clone can get the same version from a later request.
     for process in history.processes:
         previous_s = process.header.time_s  # The client reads its clock between one call and the next.
         for exchange in (exchange for exchange in process.exchanges if exchange.sent.charged_cost is not None):
-            earliest_request_times_s.setdefault((exchange.store_id, exchange.version), previous_s + exchange.held_s)
+            times_s = request_times_s[exchange.store_id, exchange.version]
+            times_s.setdefault(process.header.lineage, previous_s + exchange.held_s)
             previous_s = exchange.sent.time_s
     for process in history.processes:
         store_id = process.header.store_id
         for decision in process.decisions:
             if history.has_clock_jumped(store_id, decision.time_s):
                 break
-            if decision.view_version and (sent_s := earliest_request_times_s.get((store_id, decision.view_version))):
-                max_age_s = (decision.time_s - sent_s + AGE_TOLERANCE_S) * history.run.clock_scale
+            if decision.view_version and (times_s := request_times_s.get((store_id, decision.view_version))):
+                max_age_s = (decision.time_s - min(times_s.values()) + AGE_TOLERANCE_S) * history.run.clock_scale
                 if decision.view_age_s > max_age_s:
                     yield (
                         f"{store_id} reported a view age of {decision.view_age_s:.1f} s at {decision.time_s:.3f}; "
