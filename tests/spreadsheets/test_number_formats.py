@@ -8,7 +8,7 @@ from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.table import Column, InvalidText
 from fedbandit.spreadsheets.workbooks.cell_texts import format_cell
 from fedbandit.spreadsheets.workbooks.sheets import Cell
-from tests.spreadsheets.test_workbooks import HEADER, read_content, read_offer
+from tests.spreadsheets.test_workbooks import HEADER, edit_part, read_content, read_offer
 from tests.spreadsheets.workbooks import Styled, write_workbook
 
 TIERED_FORMAT = '[>=1000000]0.0,,"M";[>=1000]0.0,"K";0'
@@ -35,6 +35,10 @@ TIERED_FORMAT = '[>=1000000]0.0,,"M";[>=1000]0.0,"K";0'
         ("value", 20, '0"%"', "unit '%'"),
         ("value", 1.234, '#,##0.00 "%€"', "unit '%€'"),
         ("value", 180, r"0\.00", "unit '.'"),
+        ("value", 1_800, r"0\.000", "unit '.'"),
+        ("value", 180, r"#\,#0", "unit ','"),
+        ("value", 2, '0 "M$"', "unit 'M\\$'"),
+        ("value", 2, '[$RD$-1C0A]0"K"', "unit '\\$K'"),
         ("value", 1_800, "0,.00", "divides it by 1,000"),
         ("prior_rate", 0.5, '0.0"‰"', "unit '‰'"),
         ("prior_rate", 0.5, '0.0 "bp"', "unit 'bp'"),
@@ -63,11 +67,34 @@ def test_number_that_is_displayed_as_another_quantity_is_refused(column, value, 
         ("value", 1.5, '#,##0.00 "zł"'),
         ("value", 2, '"Fr." #,##0.-'),
         ("value", 1.5, '[$-409]0.00 "EUR";[Red]0%'),
+        ("value", 1.5, "[$RD$-1C0A]#,##0.00"),
+        ("value", 1.5, r"[$$U-380A]\ #,##0.00"),
+        ("value", 1.5, "#,##0.00\\ [$\u200f₪-40D]"),
+        ("value", 1.5, '"R"#,##0.00'),
+        ("value", 1.5, '"S/"\\ #,##0.00'),
+        ("value", 1.5, '"KES "#,##0.00'),
+        ("value", 1.5, '"\u062f.\u0625.\u200f"\\ #,##0.00_-'),
+        ("value", 2, '#,##0",-"'),
+        ("value", 2, "#,##0.\\\u2013"),
+        ("value", 150_000, r'[>=100000]"₹"\ ##\,##\,##0.00;"₹"\ ##,##0.00'),
+        ("print_cap", 150_000, r"[>=10000000]##\,##\,##\,##0;[>=100000]##\,##\,##0;##,##0"),
+        ("print_cap", 1_500_000, r"#\'###\'##0"),
+        ("print_cap", 1_500, "#'##0"),
+        ("print_cap", 1_500, '#"."##0'),
         ("outcome_window_s", 45, '[>=3600]0 "h";0 "s"'),
     ],
 )
 def test_number_that_is_displayed_as_the_stored_quantity_is_read(column, value, number_format):
     assert getattr(read_offer({column: Styled(value, number_format)}), column) == value
+
+
+@pytest.mark.parametrize("format_id", [*range(9), 11, *range(37, 45), 48])
+def test_value_with_a_built_in_format_is_read(format_id):
+    content = write_workbook([HEADER, ["a", "A", Styled(2, "0.0000")]])
+    content = edit_part(
+        content, "xl/styles.xml", lambda text: text.replace(b'xf numFmtId="164"', b'xf numFmtId="%d"' % format_id)
+    )
+    assert read_content(content)[0].value == 2
 
 
 def test_numbers_in_two_currencies_are_refused():

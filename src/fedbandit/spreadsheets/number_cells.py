@@ -27,9 +27,12 @@ _COUNT_UNIT = re.compile("x|\u00d7|pcs?|pieces|units|coupons|prints|redemptions|
 _CURRENCY_NAME = re.compile(
     "aed|ars|aud|bgn|brl|cad|chf|clp|cny|cop|czk|dkk|egp|eur|gbp|hkd|huf|idr|ils|inr|isk|jpy|krw|mxn|myr|ngn|nok|nzd|"
     "pen|php|pln|ron|rsd|rub|sar|sek|sgd|thb|try|twd|uah|usd|vnd|zar|euros?|dollars|s?fr|kr|ft|lei|rm|rp|rs|tl|"
+    "amd|azn|bam|bdt|bhd|bob|byn|crc|dop|dzd|gel|ghs|gtq|hnl|jod|kes|kwd|kzt|lkr|mad|mdl|mkd|npr|omr|pkr|pyg|qar|tnd|"
+    "tzs|ugx|uyu|uzs|xaf|xof|b/|br|bs|dh|din|gs|km|ksh|lek\u00eb|q|r|s/|\u0434\u0435\u043d|\u0434\u0438\u043d|\u0440|"
+    r"[\u0621-\u064a]\.[\u0621-\u064a]|"  # Arabic currencies are abbreviated to two initials.
     "z\u0142|k\u010d|\u043b\u0432|\u0433\u0440\u043d|\u0440\u0443\u0431|\u5186|\u5143|\uc6d0"
 )
-_DOLLAR_PREFIX = re.compile(r"\A(?:A|AU|C|CA|HK|MX|NT|NZ|R|S|US)(?=\$)")
+_DOLLAR_PREFIX = re.compile(r"\A(?:A|AU|BZ|C|CA|EC|HK|J|MOP|MX|N|NT|NZ|R|RD|S|TT|US)(?=\$)")
 GENERIC_CURRENCY_SIGN = "\u00a4"
 
 

@@ -20,6 +20,10 @@ _COMPARISONS = {
 }
 _TOKEN = re.compile(r'"([^"]*)"|\\(.)|\[(?:\$([^\]-]*))?[^\]]*\]|[_*].|general|e[+-]|[0#?.,@]|(.)', re.IGNORECASE)
 """The groups have the displayed text. The third is a currency."""
+_LITERAL_GROUP_SEPARATOR = re.compile(r"""(?<=#)(\\[,.'\u2019]|"[,.'\u2019]"|['\u2019])(?=(?:##\1)*##[#0](?![#0?]))""")
+"""As in the Indian and Swiss formats. Before other digits, it could be displayed as a decimal mark."""
+_EMPTY_FRACTION = re.compile(r"[.,]?[-\u2013\u2014]+")
+"""As in the price "5,-"."""
 _SCALING_COMMAS = re.compile(r"[0#?]\.?(,+)(?![0#?,])")
 """Each divides the displayed number by 1,000."""
 _MULTIPLIERS = {
@@ -45,10 +49,9 @@ def select_section(number_format: str, number: Decimal) -> str:
 
 def parse_unit(section: str) -> str:
     """Return the stored number's unit. Raises `ValueError` if `section` scales it without a matching multiplier."""
-    parts = (
-        quoted + escaped + _get_sign(currency) + plain for quoted, escaped, currency, plain in _TOKEN.findall(section)
-    )
-    unit = "".join(parts)
+    tokens = _TOKEN.findall(_LITERAL_GROUP_SEPARATOR.sub("", section))
+    text = "".join(quoted + escaped + _get_sign(currency) + plain for quoted, escaped, currency, plain in tokens)
+    unit = "".join(character for character in _EMPTY_FRACTION.sub("", text) if unicodedata.category(character) != "Cf")
     if comma_count := sum(map(len, _SCALING_COMMAS.findall(FORMAT_LITERAL.sub("", section)))):
         multiplier = _MULTIPLIERS.get(comma_count)
         unit, match_count = multiplier.subn("", unit) if multiplier else (unit, 0)
@@ -57,10 +60,10 @@ def parse_unit(section: str) -> str:
                 f"has the number format {section!r:.40}, which divides it by {1000**comma_count:,}; "
                 "format it as a plain number, and check its value"
             )
-    return " ".join(unit.split()).strip(" +-()")
+    return " ".join(unit.split()).strip(" +()")
 
 
 def _get_sign(currency: str) -> str:
-    """A name such as "kr" becomes the generic sign, because the format has declared it as a currency."""
-    has_sign = any(unicodedata.category(character) == "Sc" for character in currency)
-    return currency if has_sign or not currency else GENERIC_CURRENCY_SIGN
+    """The format has declared a currency, so its name does not matter: "RD$" becomes "$", and "kr" the generic sign."""
+    signs = (character for character in currency if unicodedata.category(character) == "Sc")
+    return next(signs, GENERIC_CURRENCY_SIGN) if currency else ""

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 
 import openpyxl
 from openpyxl.cell.read_only import ReadOnlyCell
+from openpyxl.styles.numbers import BUILTIN_FORMATS
 from openpyxl.worksheet._reader import FORMULA_TAG, WorkSheetParser
 
 from fedbandit.protocol.errors import InputError
@@ -34,6 +35,8 @@ MAX_PART_COUNT = 1_000
 MAX_MERGED_CELL_COUNT = 1_000_000
 
 _WORKBOOK_PART = "xl/workbook.xml"
+_CORRECTED_FORMATS = {BUILTIN_FORMATS[44]: r'_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)'}
+"""openpyxl's text of the built-in accounting format lacks the semicolons between its sections."""
 _NEEDS_CALCULATION = re.compile(rb"fullCalcOnLoad=[\"'](1|true)")
 _SIZE_ADVICE = "copy the rows to a new workbook, or save them as CSV"
 _SAVE_ADVICE = 'save it as "Excel Workbook (.xlsx)" without a password, or as "CSV UTF-8"'
@@ -151,4 +154,5 @@ def _has_value(cell: Any) -> bool:
 def _convert_cell(sheet: Any, cell: Any) -> Cell:
     if isinstance(cell["value"], str):
         return Cell(cell["value"], is_error=cell["data_type"] == "e", is_uncalculated=cell["data_type"] == "f")
-    return Cell(cell["value"], ReadOnlyCell(sheet, **cell).number_format or "General")
+    number_format = ReadOnlyCell(sheet, **cell).number_format or "General"
+    return Cell(cell["value"], _CORRECTED_FORMATS.get(number_format, number_format))
