@@ -7,11 +7,13 @@ from pathlib import Path
 import pytest
 
 from fedbandit.coordinator.admin.schema import METRICS_PATH
+from fedbandit.coordinator.console import paths
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from tests.admin.harness import STORES, run_chain, wait_for_sync
 from tests.admin.test_api import send_request
 from tests.admin.test_recovery import restore_backup
+from tests.console.harness import FormClient, create_user, read_form
 from tests.waiting import wait_until
 
 PRINT_CAP = 30
@@ -96,3 +98,27 @@ def test_lost_offer_that_is_imported_after_the_forfeit_waits_visibly_for_its_con
         wait_until(lambda: read_suspended_count(chain) == 0)
         import_offer(PRINT_CAP + 3)
         assert print_quotas(chain) == 3
+
+
+@pytest.mark.slow
+def test_offers_page_names_the_command_that_suspended_caps_wait_for(tmp_path):
+    def read_alerts():
+        return " ".join(re.findall(r'role="alert">(.*?)</p>', client.get(paths.OFFERS).text))
+
+    def submit_cap(print_cap):
+        fields = read_form(client.get(f"{paths.OFFER}?offer_id=apple"), paths.OFFER)
+        return client.post(paths.OFFER, fields | {"print_cap": str(print_cap)})
+
+    backup_path = tmp_path / "old.backup"
+    with run_chain(tmp_path / "chain", offers=OFFERS) as chain:
+        chain.run_command("backup", "create", backup_path)
+        restore_chain(chain, backup_path, loses_disks=True)
+        client = FormClient(chain).start_session("eda", create_user(chain, "eda", "editor"))
+        assert "offers resume-caps" in read_alerts()
+        assert "cannot be lowered" in submit_cap(PRINT_CAP - 1).text
+        chain.run_command("offers", "resume-caps", "--forfeit")
+        assert not read_alerts()
+        assert submit_cap(PRINT_CAP + 3).status == 303
+        assert re.search("caps of apple[.] .*offers confirm-caps", read_alerts())
+        chain.run_command("offers", "confirm-caps", "--new", "apple")
+        assert not read_alerts()

@@ -68,6 +68,17 @@ def test_later_caps_are_confirmed_only_once_no_offer_waits():
         assert copy.cap_confirmations == chain.state.cap_confirmations
 
 
+def test_later_caps_do_not_cover_a_repeated_offer_that_has_ended_and_can_be_extended():
+    chain, _ = forfeit_after_restore()
+    chain.upsert_offer(COFFEE)
+    chain.advance_time(9 * DAY_S)
+    with pytest.raises(InputError, match=r"\['coffee'\] have ended without a confirmation"):
+        confirm_caps(chain, includes_later_caps=True)
+    confirm_caps(chain, repeated_offer_ids=("coffee",), includes_later_caps=True)
+    assert grant_coffee(chain, replace(COFFEE, end_s=None)) == COFFEE.print_cap
+    assert chain.state.quotas.round_count == 0
+
+
 @pytest.mark.parametrize("fields", [{"new_offer_ids": ("coffee",)}, {"includes_later_caps": True}])
 def test_confirmation_says_nothing_about_a_later_restore(fields):
     chain, resumption = forfeit_after_restore()

@@ -9,6 +9,7 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.coordinator.caps.report import CapsReport, OfferCaps
+from fedbandit.coordinator.caps.suspension import MAX_NAMED_OFFER_COUNT
 from fedbandit.coordinator.operator_changes.changes import ConfirmCaps, ResumeGrants
 from fedbandit.protocol.errors import InputError
 
@@ -16,7 +17,6 @@ SUSPENSION_WARNING = (
     "Warning: since the restore, stores get no new quotas of capped offers. Once every replica runs and all lost "
     "changes of offers are repeated, run `fedbandit offers resume-caps`."
 )
-MAX_NAMED_OFFER_COUNT = 20
 
 
 @click.command("caps")

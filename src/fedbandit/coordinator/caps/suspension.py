@@ -12,6 +12,8 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 
+MAX_NAMED_OFFER_COUNT = 20
+
 
 def is_granting_suspended(state: CoordinatorState) -> bool:
     """A store that has seen a lost round refutes the operator's statement that none is lost."""
@@ -32,13 +34,17 @@ def is_offer_suspended(state: CoordinatorState, offer_id: str) -> bool:
 
 def list_waiting_offer_ids(state: CoordinatorState) -> list[str]:
     """Return the suspended offers that have not ended, and whose caps are not wholly granted."""
+    offers = _list_unconfirmed_offers(state)
+    return [offer.offer_id for offer in offers if offer.end_s is None or 1000 * offer.end_s > state.time_ms]
+
+
+def _list_unconfirmed_offers(state: CoordinatorState) -> list[Offer]:
     if not get_loss_epoch(state):
         return []
     return [
-        offer.offer_id
+        offer
         for offer in state.catalogue.limit_to_campaign().offers
         if (grant := state.offer_grants.get(offer.offer_id, OfferGrant())) != grant.raise_counts(*get_caps(offer))
-        and (offer.end_s is None or 1000 * offer.end_s > state.time_ms)
         and is_offer_suspended(state, offer.offer_id)
     ]
 
@@ -79,5 +85,11 @@ def check_confirmation(state: CoordinatorState, change: ConfirmCaps) -> None:
         return
     if is_granting_suspended(state):
         raise InputError("later caps can be confirmed only after `fedbandit offers resume-caps`")
-    if unnamed_ids := set(list_waiting_offer_ids(state)).difference(change.new_offer_ids, change.repeated_offer_ids):
+    named_ids = {*change.new_offer_ids, *change.repeated_offer_ids}
+    if unnamed_ids := set(list_waiting_offer_ids(state)) - named_ids:
         raise InputError(f"offer_id {min(unnamed_ids)!r} waits for grants; first confirm it as new or as repeated")
+    if ended_ids := sorted({offer.offer_id for offer in _list_unconfirmed_offers(state)} - named_ids):
+        raise InputError(
+            f"the offers {ended_ids[:MAX_NAMED_OFFER_COUNT]} have ended without a confirmation, and a later end would "
+            "grant their caps; first confirm them as new or as repeated"
+        )
