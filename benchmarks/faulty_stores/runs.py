@@ -15,6 +15,7 @@ from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S
 from fedbandit.simulation.coordinator_model import MAX_ROW_COUNT, CoordinatorModel
 from fedbandit.simulation.engine import Settings, Step, run_learner
 from fedbandit.simulation.learners.federated import FederatedLearner
+from fedbandit.simulation.sampling import draw_store_weights
 from fedbandit.simulation.scenarios import generate_workload
 from fedbandit.simulation.workload import Campaign
 
@@ -67,7 +68,7 @@ class _Coordinator(CoordinatorModel):
 class _Chain(FederatedLearner):
     coordinator: _Coordinator
 
-    def __init__(self, campaign: Campaign, settings: Settings, run: Run, traffic: FloatArray) -> None:
+    def __init__(self, campaign: Campaign, settings: Settings, run: Run) -> None:
         super().__init__(campaign, settings)
         stores = choose_faulty_stores(run.fault.stores, campaign.segment, run.faulty_count)
         self.coordinator = coordinator = _Coordinator(campaign, settings, stores)
@@ -75,16 +76,6 @@ class _Chain(FederatedLearner):
             run.fault, stores, coordinator.store_keys, campaign.segment, coordinator.budget_limit, run.seed
         )
         self._has_faulty_stores, self._next_upload_s, self._step_count = bool(len(stores)), 0.0, 0
-        self._shared_regret = np.zeros(campaign.store_count)
-        # The regret is that of the stores which no fault can choose, so that all faults share one baseline.
-        self._is_measured = np.ones(campaign.store_count, bool)
-        for placement in FAULT_CHOICES["stores"]:
-            self._is_measured[choose_faulty_stores(placement, campaign.segment, -(-campaign.store_count // 100))] = (
-                False
-            )
-        probability = np.minimum(run.sample_size * traffic**0.5 / (traffic**0.5).mean() / len(traffic), 1.0)
-        is_sampled = np.random.default_rng([run.seed, 4]).random(len(traffic)) < probability
-        self._sample_weight = is_sampled * self._is_measured / probability
 
     def run_step(self, step: Step) -> None:
         if self._has_faulty_stores and (estimate := self.coordinator.estimate):
@@ -96,24 +87,19 @@ class _Chain(FederatedLearner):
                 self.coordinator.merge_faulty_rows(self._faulty_stores.create_rows(rates, revenues, step.start_s))
                 self._next_upload_s += DEFAULT_UPLOAD_INTERVAL_S
         super().run_step(step)
-        self._regret = step.customers.regret
-
-    def get_statistics(self) -> dict[str, float]:
-        private_regret = np.average(self._regret - self._shared_regret, weights=self._sample_weight)
-        return {"regret": private_regret + self._shared_regret[self._is_measured].mean()}
 
     def _make_shared_decisions(self, step: Step) -> None:
         self._step_count += 1
         self._rng = np.random.default_rng([self._settings.seed, 5, self._step_count])
-        self._shared_regret -= step.customers.regret
         super()._make_shared_decisions(step)
-        self._shared_regret += step.customers.regret
-        step.decision_count[self._sample_weight == 0] = 0
 
 
 def measure_regret(run: Run) -> float:
-    """Return the mean regret of the honest stores."""
+    """Return the mean regret of the stores that no fault can choose, so that all faults share one baseline."""
     workload = generate_workload(run.workload, run.store_count, run.seed)
-    settings = Settings(seed=run.seed, redemption_delay_s=run.redemption_delay_s)
-    result = run_learner(workload, lambda *arguments: _Chain(*arguments, run, workload.checkouts_per_day), settings)
-    return result.statistics["regret"]
+    store_weights = draw_store_weights(workload, run.sample_size, run.seed)
+    settings = Settings(seed=run.seed, redemption_delay_s=run.redemption_delay_s, store_weights=store_weights)
+    regret = run_learner(workload, lambda *arguments: _Chain(*arguments, run), settings).regret
+    max_faulty_count = -(-run.store_count // 100)
+    chosen = [choose_faulty_stores(each, workload.segment, max_faulty_count) for each in FAULT_CHOICES["stores"]]
+    return float(np.delete(regret, np.concatenate(chosen)).mean())
