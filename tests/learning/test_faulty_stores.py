@@ -1,6 +1,7 @@
 """Faulty stores barely move the model, whatever they send, and honest stores keep their weight."""
 
 from dataclasses import replace
+from statistics import geometric_mean
 
 import msgspec
 import numpy as np
@@ -150,10 +151,10 @@ def test_one_outlier_in_each_faulty_store_is_no_tail():
     assert actual.tail_share < 3 * expected.tail_share
 
 
-def draw_similar_evidence(time_s, store_count, seed):
-    """Return a survey of all offers by `store_count` stores with equal rates, and a mask of 2% of the stores."""
-    rates, rng = np.tile(MEAN_RATES, (STORE_COUNT, 1)), np.random.default_rng(seed)
-    rows = draw_evidence(CHAIN, rates, time_s, rng, RUN_LENGTH, wait_s=300.0)
+def draw_similar_evidence(time_s, store_count, seed, store_sd=0.0):
+    """Return a survey of all offers by `store_count` stores, and a mask of 2% of the stores."""
+    rates = MEAN_RATES * np.random.default_rng(1).lognormal(0.0, store_sd, (STORE_COUNT, OFFER_COUNT))
+    rows = draw_evidence(CHAIN, rates, time_s, np.random.default_rng(seed), RUN_LENGTH, wait_s=300.0)
     draws = lottery.draw_panel_numbers(CHAIN.store_keys[rows["store_index"]], rows["slot_id"])
     rows = rows[draws < store_count / STORE_COUNT]
     return rows, rows["store_index"] % 50 == 0
@@ -179,22 +180,35 @@ def test_faulty_stores_are_a_minority_at_the_latest_time():
     assert 0 < np.mean(rows.stores[rows.times_s == rows.times_s.max()] < STORE_COUNT // 100) < 0.15
 
 
-@pytest.mark.parametrize("store_share", [0.015, 0.1])
-def test_similar_stores_test_every_niche_however_small(store_share):
-    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
+@pytest.mark.parametrize(
+    ("store_sd", "store_share", "niche_count"), [(0.0, 0.015, 0), (0.0, 0.1, 6), (0.12, 0.015, 3), (0.2, 0.015, 6)]
+)
+def test_stores_test_every_large_niche_and_small_ones_as_far_as_they_differ(store_sd, store_share, niche_count):
+    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0, store_sd)
     is_member = (table["store_index"] + 200 * store_share * table["offer_number"]) % 200 < 200 * store_share
     table["noised_sum"][is_member & (table["offer_number"] < 6)] = 0.25 * RUN_LENGTH
-    probability = estimate_models(table, CHAIN, None).fit.structure.outlier_probability
-    assert np.count_nonzero(probability > 0.002) == 6
+    probability = estimate_models(table, CHAIN, None).fit.structure.niche_probability
+    assert np.count_nonzero(probability > 0.002) == niche_count
 
 
-@pytest.mark.parametrize("member_count", [3, 16])
-def test_one_niche_does_not_make_stores_test_the_other_offers(member_count):
-    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0)
+@pytest.mark.parametrize(("store_sd", "member_count"), [(0.2, 3), (0.0, 16)])
+def test_one_niche_does_not_make_stores_test_the_other_offers(store_sd, member_count):
+    table, _ = draw_similar_evidence(CHAIN.now_s, 2000, 0, store_sd)
     expected = np.median(estimate_models(table, CHAIN, None).models[0].prior.outlier_probability)
     table["noised_sum"][(table["store_index"] % 200 < member_count) & (table["offer_number"] == 0)] = 0.25 * RUN_LENGTH
     probability = estimate_models(table, CHAIN, None).models[0].prior.outlier_probability
     assert probability[0] > 0.005 and np.median(probability) < 3 * expected
+
+
+@pytest.mark.parametrize("member_count", [1, 2, 3, 4])
+def test_small_niches_cause_no_tests_and_no_probes_in_similar_stores(member_count):
+    table, _ = draw_similar_evidence(CHAIN.now_s, 300, 0)
+    expected = estimate_models(table, CHAIN, None).models[0].prior.outlier_probability
+    is_member = np.isin(table["store_index"], np.unique(table["store_index"])[:member_count])
+    table["noised_sum"][is_member & (table["offer_number"] == 0)] = 0.25 * RUN_LENGTH
+    actual = estimate_models(table, CHAIN, None)
+    assert actual.models[0].prior.outlier_probability.max() < 3 * expected.max()
+    assert actual.fit.structure.niche_uncertainty.max() < 0.01
 
 
 def test_rows_without_a_slot_count_only_before_the_lottery(honest_table):
@@ -277,5 +291,13 @@ def test_false_niches_get_no_more_than_the_faulty_share_of_the_rows(honest_table
     table = np.concatenate([draw_faulty_evidence(Fault(sums="niche"), STORE_COUNT // 100), honest_table])
     actual, expected = (each.models[0].prior for each in (estimate_models(table, CHAIN, None), honest_estimate))
     is_raised = actual.outlier_probability > 3 * expected.outlier_probability.max()
-    assert (np.flatnonzero(is_raised) % 8 == 0).all()
+    assert np.count_nonzero(is_raised) <= 2 and (np.flatnonzero(is_raised) % 8 == 0).all()
     assert actual.outlier_probability.sum() < expected.outlier_probability.sum() + constants.FAULTY_ROW_SHARE
+
+
+@pytest.mark.slow
+def test_false_niches_raise_the_regret_of_similar_stores_by_at_most_15_percent():
+    """One seed's ratio has a standard deviation of about 0.1."""
+    runs = [Run("similar-stores", 12_000, seed, 0, Fault(sums="niche"), sample_size=600) for seed in range(3)]
+    ratios = [measure_regret(run._replace(faulty_count=120)) / measure_regret(run) for run in runs]
+    assert geometric_mean(ratios) <= 1.15, ratios

@@ -71,6 +71,10 @@ REFIT_INTERVAL_S = 3 * 3600.0  # The same in time.
 # Faulty stores.
 FAULTY_SHARE = 0.01  # The share of stores that may be faulty.
 FAULTY_ROW_SHARE = 0.025  # Their share of the rows, because they can answer every slot in full.
+VARIANCE_PER_NICHE = 0.005  # The variance left to the stores that pays for one niche that faulty stores could explain.
+NICHE_PROBABILITY_PER_VARIANCE = 0.5  # Such a niche's highest probability, over that variance,
+MAX_NICHE_PROBABILITY = 0.0075  # and at any variance.
+NICHE_SEARCH_VARIANCE = 0.025  # The variance that pays for all of a very large chain's probes for such niches.
 PANEL_RANGE_SLACK = 1.5  # How far a store's runs, costs and waits may lie outside its panel's range.
 MISFIT_SLACK = 2.0  # The misfit per row that a store may have, besides one outlier.
 OFFER_DRAW_SLACK = 4.0  # How much more often than the panel's mean a store may measure an offer.

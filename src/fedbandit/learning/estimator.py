@@ -10,12 +10,12 @@ from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.match_levels import plan_level_demands
 from fedbandit.learning.demand.request import Request, plan_request
 from fedbandit.learning.demand.supply import describe_supply
-from fedbandit.learning.demand.value import compute_search_share
 from fedbandit.learning.estimation import match_levels
 from fedbandit.learning.estimation.delays import fit_view_delays
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
 from fedbandit.learning.estimation.rows import prepare_table, select_offers
+from fedbandit.learning.estimation.structure import compute_search_share
 from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
 from fedbandit.learning.view.demand import get_slot_levels
 from fedbandit.learning.view.model import SegmentModel
@@ -96,9 +96,8 @@ def build_priors(fit: Fit, resolved_share: FloatArray, now_s: float, store_count
     unexplained_share = constants.STORE.path_step_share + (1 - constants.STORE.path_step_share) * lag_share
 
     # Stores leave it to a large chain to confirm an offer's outliers. A small one sees too few stores to rule them out.
-    # Faulty stores can imitate a small niche. Its test costs a store less than a missed one, so it is published too.
     size_share = compute_search_share(store_count)
-    outliers = structure.outlier_probability
+    outliers = structure.niche_probability
     outliers = outliers**2 / (outliers + constants.FAULTY_SHARE * size_share**2)
     delays = fit_view_delays(fit.delays, fit.offers.window_s)
     has_ended = fit.offers.end_s <= now_s

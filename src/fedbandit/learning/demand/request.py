@@ -17,6 +17,7 @@ from fedbandit.learning.estimation.availability import MIN_RESOLVED_SHARE
 from fedbandit.learning.estimation.evidence import ChainDescription
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import Rows
+from fedbandit.learning.estimation.structure import compute_search_share
 from fedbandit.learning.store.sharing import MAX_PLAN_S, MIN_DEADLINE_S, split_cost
 from fedbandit.learning.view.demand import MAX_SLOT_EXPONENT, MAX_WAIT_S, Demand
 from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S, MIN_DOWNLOAD_INTERVAL_S
@@ -184,7 +185,7 @@ def _plan_survey(
     remaining_s, jump_loss_rate = np.maximum(supply.remaining_s - response_s, 0.0), stakes.jump_loss_rate / cost
     monitoring_rate, suspicion_rate = value.compute_check_rates(fit, jump_loss_rate, remaining_s, response_s)
     monitoring_rate /= 1 + deficit * fit.paths.offer_variance  # The probes of an unknown mean also show its jumps.
-    niche_loss = value.compute_search_share(supply.store_count) ** 2 * jump_loss_rate * remaining_s
+    niche_loss = compute_search_share(supply.store_count) ** 2 * jump_loss_rate * remaining_s
     checks = weight * (suspicion_rate * response_s + budget.scale * value.compute_niche_deficit(fit, niche_loss))
 
     survey_s = min(constants.SURVEY_RUN_COUNT, max(supply.is_active.sum(), 1)) / survey_runs.runs_per_s

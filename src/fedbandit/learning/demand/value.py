@@ -65,11 +65,6 @@ def compute_chain_weight(store_count: int) -> float:
     return 1 / (1 + (constants.SMALL_CHAIN_SIZE / store_count) ** 3)
 
 
-def compute_search_share(store_count: int) -> float:
-    """Return how far the search for niches is the chain's, from 0 to 1. A small chain leaves it to its stores."""
-    return store_count / (store_count + constants.LARGE_CHAIN_SIZE)
-
-
 def compute_falls(fit: Fit) -> FloatArray:
     """Return how far each offer's log rate is below its peak."""
     return np.asarray(fit.paths.offer.max(axis=0) - fit.paths.offer[-1])

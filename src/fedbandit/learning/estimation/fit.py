@@ -101,7 +101,8 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
     for refits_slow_parts in COLD_PASSES if is_cold else (is_refit_due,):
         weighted = weigh_rows(rows, time_bins, fit, chain.store_count)
         if refits_slow_parts:
-            fit = replace(_refit_slow_parts(rows, weighted, fit, now_s), refit_time_s=now_s, refit_row_count=row_count)
+            fit = _refit_slow_parts(rows, weighted, fit, chain)
+            fit = replace(fit, refit_time_s=now_s, refit_row_count=row_count)
             weighted = weigh_rows(rows, time_bins, fit, chain.store_count)
         fit = replace(fit, paths=_fit_means(rows, time_bins, weighted, fit, now_s, is_refit_due))
     return fit
@@ -171,6 +172,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             carry_over(structure.zero_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.outlier_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.information, 0.0),
+            carry_over(structure.niche_probability, constants.OUTLIER_PROBABILITY),
             carry_over(structure.niche_uncertainty, 0.0),
             structure.tail_share,
         ),
@@ -298,13 +300,13 @@ def _fit_means(
     return center_segments(paths, sum_by_index(cells, expected, *shape).sum(axis=0))
 
 
-def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) -> Fit:
+def _refit_slow_parts(rows: Rows, weighted: WeightedRows, fit: Fit, chain: ChainDescription) -> Fit:
     count_trust = weighted.trust / fit.row_weights  # Those weights concern only the sums.
     return replace(
         fit,
         eligibility=eligibility.fit_eligibility(rows, count_trust, fit.availability, len(fit.eligibility.shares)),
-        cycles=_refit_cycles(rows, weighted, fit, now_s),
-        structure=_refit_structure(rows, weighted, fit),
+        cycles=_refit_cycles(rows, weighted, fit, chain.now_s),
+        structure=_refit_structure(rows, weighted, fit, chain.store_count),
     )
 
 
@@ -336,7 +338,7 @@ def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) ->
     return cycles._replace(loadings=loadings)
 
 
-def _refit_structure(rows: Rows, weighted: WeightedRows, fit: Fit) -> Structure:
+def _refit_structure(rows: Rows, weighted: WeightedRows, fit: Fit, store_count: int) -> Structure:
     log_revenue = fit.paths.log_rate + np.log(fit.offers.values)
     best_ratio = np.exp(log_revenue.max(axis=2, keepdims=True) - log_revenue)[
         fit.paths.find_time_bins(rows.times_s), rows.segments, rows.offers
@@ -360,4 +362,4 @@ def _refit_structure(rows: Rows, weighted: WeightedRows, fit: Fit) -> Structure:
         each[is_used][members] for each in (weighted.dispersion, weighted.trust, best_ratio)
     )
     data = Cells(stores[members], offers[members], observed, expected, noise_variance, dispersion, trust, best_ratio)
-    return fit_structure(fit.structure, data)
+    return fit_structure(fit.structure, data, store_count, float(np.median(fit.paths.segment_variance)))

@@ -14,6 +14,7 @@ from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_
 from fedbandit.learning.estimation.misfit import confirm_factors
 from fedbandit.learning.view.delay import normalize_log_weights
 from fedbandit.learning.view.prior import MAX_FACTOR_COUNT
+from fedbandit.protocol.limits import MAX_STORE_COUNT
 
 MAX_CELL_COUNT = 1_000_000
 """The factors are fitted to the best measured stores that fill a table of this size."""
@@ -52,6 +53,8 @@ class Structure:
     outlier_probability: FloatArray
     information: FloatArray
     """By offer, the precision of a loading."""
+    niche_probability: FloatArray
+    """By offer, the part of `outlier_probability` that stores are told to test."""
     niche_uncertainty: FloatArray
     """By offer, the variance of the hypothesis that it is an outlier in more stores than can be faulty."""
     tail_share: float = 0.3 * constants.TAIL_SHARE
@@ -71,18 +74,27 @@ def create_structure(offer_count: int) -> Structure:
         constants.OUTLIER_PROBABILITY * ones,
         constants.OUTLIER_PROBABILITY * ones,
         0 * ones,
+        constants.OUTLIER_PROBABILITY * ones,
         0 * ones,
     )
 
 
-def fit_structure(previous: Structure, cells: Cells) -> Structure:
+def compute_search_share(store_count: int) -> float:
+    """Return how far the search for niches is the chain's, from 0 to 1. A small chain leaves it to its stores."""
+    return store_count / (store_count + constants.LARGE_CHAIN_SIZE)
+
+
+def fit_structure(
+    previous: Structure, cells: Cells, store_count: int = MAX_STORE_COUNT, segment_error_variance: float = 0.0
+) -> Structure:
+    """`segment_error_variance` is that of a typical segment's effect, which its stores must learn like their own."""
     offer_count, offers = len(previous.store_variance), cells.offers
     own_variance = previous.spread * (1 + previous.level_variance)
     variance = (cells.dispersion + cells.noise_variance / cells.expected) / cells.expected + own_variance[offers]
     limit = 1.5 * constants.RESIDUAL_LIMIT * np.sqrt(variance + previous.level_variance)
     residual = np.clip(cells.observed / cells.expected - 1, -limit, limit)
     level, level_error = _predict_levels(cells, residual, variance, previous.level_variance)
-    structure, core_probability = _fit_tails(previous, cells, level, level_error)
+    structure, core_probability, outlier_likelihood_ratio = _fit_tails(previous, cells, level, level_error)
 
     # The score of each cell under a model in which only the level couples a store's offers.
     # A cell beyond the limit is left out, because a few clipped ones would decide the variances.
@@ -106,7 +118,7 @@ def fit_structure(previous: Structure, cells: Cells) -> Structure:
     spread = (own_variance + excess - (level_variance - previous.level_variance)) / (1 + level_variance)
     others = (store_precision[cells.stores] - precision) * previous.spread.mean() / constants.FACTOR_COUNT**1.5
     store_variance, heterogeneity = shrink_variances(spread - (loadings**2).sum(axis=0), information)
-    return replace(
+    structure = replace(
         structure,
         # Rare large effects are hard to count, but they make the offers' variances differ.
         tail_share=constants.TAIL_SHARE * heterogeneity,
@@ -114,6 +126,12 @@ def fit_structure(previous: Structure, cells: Cells) -> Structure:
         loadings=loadings,
         store_variance=store_variance,
         information=sum_by_index(offers, precision * others / (1 + others), offer_count),
+    )
+    # A large chain will soon know its spread, which may be far lower. A small one's stores act on the estimate.
+    search_share = compute_search_share(store_count)
+    min_spread = max(float(np.median(structure.spread) - 2.5 * search_share / np.sqrt(information.sum() + 1e-9)), 0.0)
+    return _limit_niches(
+        structure, previous, cells, outlier_likelihood_ratio, min_spread + segment_error_variance, search_share
     )
 
 
@@ -150,8 +168,8 @@ def _predict_levels(
 
 def _fit_tails(
     previous: Structure, cells: Cells, level: FloatArray, level_variance: FloatArray
-) -> tuple[Structure, FloatArray]:
-    """Fit zeros and outliers. Also return, by cell, the probability of neither."""
+) -> tuple[Structure, FloatArray, FloatArray]:
+    """Fit zeros and outliers. Also return, by cell, the probability of neither and an outlier's likelihood ratio."""
     offers, expected = cells.offers, cells.expected * level
     # A Poisson count with a background of the noise's variance has the right variance and skew.
     background = cells.noise_variance / cells.dispersion**2 + 1e-3
@@ -195,15 +213,44 @@ def _fit_tails(
     outlier_probability, niche_uncertainty = _fit_tail_probability(cells, likelihood_ratio, len(previous.spread))
     outlier_part = outlier_probability[offers]
     core = core * (1 - zero_part) * (1 - outlier_part)
-    # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
-    faulty_counts = constants.FAULTY_SHARE * sum_by_index(offers, cells.weight, len(previous.spread))
     structure = replace(
         previous,
         zero_probability=zero_probability,
         outlier_probability=outlier_probability,
-        niche_uncertainty=niche_uncertainty * np.exp(-((faulty_counts / 5) ** 2)),
+        niche_uncertainty=niche_uncertainty,
     )
-    return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier)
+    return structure, honest_share * core / (core + zero_part * zero + outlier_part * outlier), likelihood_ratio
+
+
+def _limit_niches(
+    structure: Structure,
+    previous: Structure,
+    cells: Cells,
+    likelihood_ratio: FloatArray,
+    variance: float,
+    search_share: float,
+) -> Structure:
+    """Limit what stores spend on niches that faulty stores could explain to a share of their other regret.
+
+    That regret grows with the `variance` that each store must learn by itself. It bounds the number of such niches,
+    their probability, and the probes for them. A low probability leaves the test to the busiest stores, which gain
+    most. The admitted offers keep their rank. What exceeds the faulty stores' share of the rows has no limit.
+    """
+    probability, uncertainty = structure.outlier_probability, structure.niche_uncertainty
+    likelihood_ratio = likelihood_ratio / (1 + constants.FAULTY_ROW_SHARE * likelihood_ratio)
+    confirmed_probability, confirmed_uncertainty = _fit_tail_probability(cells, likelihood_ratio, len(probability))
+    ranks = (-probability - 3 * previous.niche_probability).argsort().argsort()
+    is_admitted = ranks <= variance / constants.VARIANCE_PER_NICHE
+    max_probability = min(constants.NICHE_PROBABILITY_PER_VARIANCE * variance, constants.MAX_NICHE_PROBABILITY)
+    probe_share = min(variance / (constants.NICHE_SEARCH_VARIANCE * search_share), 1.0) ** 2
+    # Once a few faulty stores have answered, more rows cannot tell them from a niche of their size.
+    faulty_counts = constants.FAULTY_SHARE * sum_by_index(cells.offers, cells.weight, len(probability))
+    uncertainty = np.clip(confirmed_uncertainty, probe_share * uncertainty, uncertainty)
+    return replace(
+        structure,
+        niche_probability=np.minimum(probability, np.maximum(confirmed_probability, is_admitted * max_probability)),
+        niche_uncertainty=uncertainty * np.exp(-((faulty_counts / 5) ** 2)),
+    )
 
 
 def _fit_tail_probability(
