@@ -97,7 +97,7 @@ A garbage collection took at most 62 ms, and stays as it is.
 
 One run of 156 weeks with 600 offers, on four cores of a host with a load average of up to 90, had a `longest_gap_s` of 0.19, and nine weeks
 with a gap of 0.21 to 0.45 s. The core had 518 MiB after one year, 592 after two and 621 after three. 60 MiB of that are one step in week 78.
-What grows was not isolated.
+[The cause](core-memory.md) was found later.
 
 ## Wrong guesses
 

@@ -91,7 +91,7 @@ mostly round trips.
 | Missed | Measurement | Next |
 |---|---|---|
 | Goodput of 50,000: 34,000, 41,900 and 48,000 | Gateways and generators were 24% and 19% idle over a period that includes the ramp, and the generators started 1% of the stores 0.2 to 0.4 s late. In the middle run the host withheld 28% of the leader's CPUs | More gateways and generators. The core alone ends at 50,100 to 51,300, so little would be gained |
-| The leader's loss, one run of three | The saturated core above. It happened in both runs in which the estimator started on a replica for the first time. The guess is its first job; no profile was taken, and a due snapshot would look alike | Profile a new leader with a full evidence table, and postpone that work while requests queue |
+| The leader's loss, one run of three | The saturated core above. It happened in both runs in which the estimator started on a replica for the first time. The guess is its first job; no profile was taken, and a due snapshot would look alike | [It was a snapshot](core-memory.md), and is fixed |
 | 85% of the empty handler: 56% to 62% | It takes 413 to 454 µs, so 75 remain. A worker takes 120 to 170 more, the cores 68 to 88, etcd 24 to 34 and the estimator 42 to 45. `py-spy` shows no function of a gateway above 9% | Compiled parsing and replies. Without the worker's part the share would be 75% |
 | The roofline of 220 µs: a gateway takes 479 to 550 | The empty handler alone takes twice the roofline, three fifths of it in user space. granian sends session tickets and has no setting against it | Another HTTPS server |
 | A storm during a recall: p99 3.9 s, one run | The generators ran both, and started 1% of the stores 2.6 s late. The servers' phases were as without the recall | Separate generators |
