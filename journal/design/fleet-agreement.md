@@ -35,9 +35,26 @@ No run shows that the simulator understates regret. The third row is a disagreem
 the rotation: 2.5 points against 5.1 ± 0.9. Its cause was not found. The demand has been replaced since, and the fourth row, with the same
 seeds, has 2.21 against 2.21 there. The fifth row rules out the store's own learner.
 
-**Open: in the last row, real stores made more and shorter increments.** The slow test shows the same direction, with 1.2 uploads per store
-against 0.9. Real clients in one process do not, so the accelerated clock is the first suspect: a plan's size follows the store's
-measured rate of checkouts. It has not been traced.
-
 Chains this small gain little from sharing, so the comparison would miss an error that only shows with thousands of stores. The demo
 restarts no store, and every customer is eligible for every offer.
+
+## The extra uploads
+
+In the last row, real stores made more and shorter increments. A log of the planner showed why. At 3,000 times, a step that takes 0.4 s lasts 20 minutes,
+and 66% of the checkouts fell into such steps. The planner took the gap for closing hours, and counted its checkouts over no time: 650,000 an hour for a
+true 70. Plans then had the least deadline, 30 s, and ended after 6 of 45 or 62 of 271 decisions. The checkouts now count over the step.
+
+Real over simulated, with labels, 21 days and a delay of 2 days, on a loaded machine. Every audit passed.
+
+| Campaign | Code | Value lost | Uploads | Shared decisions |
+|---|---|---|---|---|
+| 80 stores, seed 10 | Before | 1.06 ± 0.11 | 1.63 ± 0.26 | 0.88 ± 0.09 |
+| 80 stores, seed 11 | Before | 0.88 ± 0.10 | 1.09 ± 0.09 | 0.80 ± 0.08 |
+| 80 stores, seed 10 | After | 1.11 ± 0.11 | 1.08 ± 0.26 | 0.97 ± 0.09 |
+| 80 stores, seed 11 | After | 0.93 ± 0.06 | 1.28 ± 0.17 | 0.91 ± 0.13 |
+| 60 stores, 12 offers, match levels, seed 12 | After | 1.10 ± 0.02 | 1.54 ± 0.20 | 0.90 ± 0.11 |
+| The last three | After | 1.04 ± 0.05 | 1.29 ± 0.12 | 0.93 ± 0.07 |
+
+**The fix restores the increments' length, but two seeds do not show that it lowers their number.** Acceleration also stretches the estimator's 1.5 s to
+75 minutes, so more of the launch's short increments are sealed before a view lengthens them. With that latency, the simulator makes 0.73 uploads per store
+for 0.66, and the ratios become 1.17 for uploads and 0.98 for shared decisions. The rest is not resolved.
