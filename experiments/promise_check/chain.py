@@ -45,9 +45,12 @@ class Service:
         self.environment, self.process = ENVIRONMENT, None
 
     def start_process(self) -> None:
+        """In the caller's session, a paused process would get SIGHUP when the caller's shell exits."""
         with self.log_path.open("ab") as log:
             command = list(map(str, self.command))
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
+            self.process = subprocess.Popen(
+                command, stdout=log, stderr=log, env=self.environment, start_new_session=True
+            )
 
     def list_processes(self) -> list[psutil.Process]:
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -247,7 +250,8 @@ class Chain:
             return all(each.get("is_available") for each in statuses) and any(each["is_leader"] for each in statuses)
 
         if not wait_until(are_available, RECOVERY_TIMEOUT_S):
-            raise RuntimeError(f"the replicas are unavailable after {RECOVERY_TIMEOUT_S} s: {statuses}")
+            exit_codes = [each.process.poll() for each in self.replicas]
+            raise RuntimeError(f"the replicas are unavailable after {RECOVERY_TIMEOUT_S} s: {statuses}, {exit_codes=}")
         return next(replica for replica, status in zip(self.replicas, statuses, strict=True) if status["is_leader"])
 
     def kill_processes(self) -> None:
