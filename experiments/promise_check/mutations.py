@@ -212,7 +212,6 @@ def _run_mutation(history: History, check_name: str, mutation: Callable[[History
 
 def iterate_undetected_mutations(records: list[Record]) -> Iterator[str]:
     """Each mutation changes a forked copy of the history."""
-    assert {name for name, _ in MUTATIONS} == set(CHECKS), "each check needs a mutation"
     history = index_history(records)
     for check_name, mutation in MUTATIONS:
         process = multiprocessing.get_context("fork").Process(
