@@ -21,7 +21,7 @@ def record_ratios(estimates, start_s):
 
 
 @functools.cache
-def run_nightly_imports(duration_s=66 * HOUR_S, max_step_s=HOUR_S):
+def run_nightly_imports(duration_s=66 * HOUR_S, max_step_s=HOUR_S, seed_count=6):
     """Stores open for 12 hours, and get the day's reports at hour 16. The first axis is the seed."""
 
     def is_reported(offers, decision_s, seal_s):
@@ -29,14 +29,15 @@ def run_nightly_imports(duration_s=66 * HOUR_S, max_step_s=HOUR_S):
 
     runs = (
         iterate_estimates(is_reported, 2 * DAY_S, duration_s, max_step_s, np.random.default_rng(seed), 12 * HOUR_S)
-        for seed in range(6)
+        for seed in range(seed_count)
     )
     return np.array([record_ratios(each, 18 * HOUR_S) for each in runs]).transpose(1, 0, 2)
 
 
 @pytest.mark.slow
 def test_nightly_import_does_not_inflate_the_rate():
-    ages_s, _, rates, _ = run_nightly_imports()
+    """The median has a standard error of 0.023."""
+    ages_s, _, rates, _ = run_nightly_imports(36 * HOUR_S, seed_count=12)
     assert np.median(rates[(ages_s > DAY_S) & (ages_s < 36 * HOUR_S)]) == pytest.approx(1, abs=0.1)
 
 
