@@ -145,6 +145,6 @@ Shared decisions have their own reserve and lease.
 At 120,000 stores and 600 offers with both caps, a round takes the leader 2 s in steps of at most 10 ms, and every replica 2 ms to apply.
 A store's quotas take 76 µs and 3.5 kB (`python -m benchmarks.caps`, CPU time on one core of a busy AMD EPYC virtual machine).
 
-A store multiplies a capped offer's score by a pace: 1 on an even schedule, down to 0 when it is far ahead, and up to 1.5 when it is just
-short. So the quota goes to the best matches. A redemption quota counts reported and expected redemptions, with a margin. An offer without
+A store multiplies a capped offer's score by a pace: 1 on an even schedule, down to 0 when it is far ahead, and up to 2 when it is just
+short, or 4 without match levels. So the quota goes to the best matches. A redemption quota counts reported and expected redemptions, with a margin. An offer without
 an end is not paced. Shared decisions may use 20% of a quota in the first half of the offer's life, or 3% without an end.

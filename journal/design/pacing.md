@@ -51,7 +51,62 @@ A second margin covers a wrong rate, in proportion to the open share and the pos
 on weekly offers to 0.6. It is not enough for **one-week offers with a four-day delay and about five redemptions a store**, which delivered up to 1.3:
 the reserve allows no run, so the view stays at a fifth to a half of a top offer's rate, and two thirds of the redemptions are open at the end.
 On fresh chains with caps at 0.5% to 5% of the demand, 3 of 12 still exceeded 1.05. A rate margin of 2.5 in place of 1.5 left it at 3 of 12 on three more
-chains, and lowered the median of large caps from 0.99 to 0.96. Next: give a few stores a reserve that is large enough for a run.
+chains, and lowered the median of large caps from 0.99 to 0.96.
+
+## Concentration, and a rate from the store's own reports
+
+**Cause.** On one-week offers with a four-day delay, the view had 0.22 to 0.67 of the true rate of every offer that exceeded its cap, and the stores'
+posteriors 0.5 to 0.8. That error is the same in all stores, so it does not average out. A store with a quota of 5 sees two reports by the end.
+
+**I expected an upper quantile to be enough.** A model of one store, searched over 240 settings of the margins, refuted that. The best setting
+that kept every case below 1.05 delivered 0.83, 0.50 and 0.28 of a quota of 4 when the view had a quarter, half and all of the rate. At a quota of
+50 it delivered 1.01, 0.96 and 0.92. A store needs reports, so a small cap now goes to fewer stores: those with the lowest ranks, which are a hash of
+the offer and the store. A tranche logs only the highest rank. A mask for each offer would take 15 kB at 120,000 stores.
+
+Each change by itself, without a view. The scenario has 400 stores, 5 redemptions each, one week and an offer at about four times the default rate:
+
+| Change | Delivery on two chains |
+|---|---|
+| Before | 1.54, 1.69 |
+| The rate of open prints from the store's own reports plus 1.5 and 0.8 deviations, with a quarter of the posterior | 1.18, 1.28; 0.88 on a chain with a nearly right prior |
+| And concentration | 1.29, 1.28; 1.09 on that chain |
+| The same with 0.4 deviations, as built | 1.27, 1.37 |
+| And a pace that reaches 0 at a ratio of 0.85, against early spending | 1.20, 1.26. Not kept |
+| And instead a lower bound on the reported share | 1.02, 1.08 |
+
+So concentration buys delivery, and the two bounds hold the cap. The second bound was a surprise: the default delays had 16% of the redemptions
+reported when 7% were. Applied to fitted delays too, it cut the median of large one-week caps from about 0.8 to 0.66, and applied to high shares it cut a
+one-day delay to 0.82. It now fades with both. Without a view, the test's chain delivers 1.01 to 1.06, against 1.81 to 1.87.
+
+With both caps, the same selection gives each store three redemptions on average, so print quotas no longer go to stores that have none.
+
+On unused seeds, 24 small one-week caps had a median of 0.73 and one above 1.05 (1.08). Before, they had 0.71 and five (up to 1.40). **The median
+still misses 0.95.** The margins take about a quarter where two thirds of the redemptions are open at the end, and stores that underrate the offer do not
+reach their quotas. Smaller margins gave a median of 0.9 and a maximum of 1.09 to 1.13 in tuning. I chose the side that loses no money.
+
+## Stores without match levels
+
+Ten real clients ran each chain twice, and the caps were 30% to 90% of the use without caps. So demand did exceed them. There were two causes.
+
+- Demand is uneven. The sum of each store's own demand, up to its quota, was only 0.27 to 0.66 of most dated caps, and a store that never tried an offer got no boost.
+- My first driver served an hour's checkouts without advancing the clock. Busy stores then printed 0.4 to 0.8 of a print quota whatever the pace, and all
+  of it with 3 s after every fourth checkout. The earlier runs with real clients also compressed time, so this may explain their lowest figures.
+
+A store now estimates what an average store would use, from each offer's share of the squared expected values. If that reaches its quota, its pace
+rises up to 4 while it is behind. Simulated one-week chains of 200 stores, median (minimum), on three tuning seeds:
+
+| Rule | Prints | Redemptions | Lost | Lost with caps at 1.5 to 3 times the demand |
+|---|---|---|---|---|
+| Before | 0.91 (0.51) | 0.92 (0.75) | 8.3 | 6.2 |
+| Up to 2, with cubes | 1.00 (0.96) | 0.96 (0.71) | 8.8 | |
+| Up to 4, with squares | 1.00 (1.00) | 1.01 (0.99) | 9.1 | 6.8 |
+
+With match levels and a delay, that boost raised the loss from 19.6 to 24.5 and the highest delivery to 1.13, so it counts only checkouts without levels.
+The boost by a store's own delivery rose from 0.5 with the square to 1 with the cube. Without levels, one-week offers with a four-day delay still deliver
+only 0.34 of a redemption cap (0.30 before), and 0.94 of a print cap (0.37).
+
+On unused seeds, real clients went from 0.84 to 0.93 of dated redemption caps, and stayed at 0.92 to 0.93 of undated ones. Print caps were at 1.00 and 0.97 before and after.
+Most of those redemption caps were below 35 in all. A decision among 60 capped offers takes the learner 16.9 µs, against 14.2.
 
 ## Comparators
 
