@@ -43,9 +43,9 @@ def _add_checksums(increments) -> tuple[int, int]:
 
 
 def find_included(checksum: list[int], required: list[Record], optional: list[Record]) -> list[Record] | None:
-    """Return the increments of a view: `required`, and of `optional` a prefix of each lineage's and any unanswered.
+    """Return the increments of a view: `required`, and of `optional` any unanswered ones and a prefix of the others.
 
-    If some optional ones were acknowledged, the view is of a restored epoch, which has the start of each lineage.
+    Acknowledged ones are optional only in a restored epoch, which has those of its backup and of the resends so far.
     """
     unanswered = [each for each in optional if not each.acknowledgements][-MAX_UNANSWERED_COUNT:]
     acknowledged = [each for each in optional if each.acknowledgements]
