@@ -44,7 +44,7 @@ def add_to_totals(history: History, increment: Record, factor: int) -> None:
     names = ("increment_count", "decision_count", "noised_count", "noised_sum")
     for offer_id, *values in increment.rows:
         row = {name: factor * value for name, value in zip(names, values, strict=True)}
-        history["export"][-1].totals["totals"].append(row | {"segment": STORE_ID, "offer_id": offer_id})
+        history["export"][-1].totals["totals"].append(row | {"segment": increment.store_id, "offer_id": offer_id})
 
 
 @expect_violation("view_contents")
@@ -65,6 +65,12 @@ def count_twice_in_totals(history: History) -> None:
 @expect_violation("final_totals")
 def omit_from_totals(history: History) -> None:
     add_to_totals(history, list_own_increments(history)[-1], -1)
+
+
+@expect_violation("totals_of_copies")
+def count_twice_for_copy(history: History) -> None:
+    history["export"][-1].totals["epoch"] += 1
+    add_to_totals(history, next(each for each in history.increments.values() if each.store_id == "copied-budget"), 2)
 
 
 @expect_violation("acknowledgements")

@@ -4,6 +4,8 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+import numpy as np
+
 from experiments.promise_check.history import (
     BUDGET_NANOEPSILON,
     CHECKSUM_MODULUS,
@@ -117,21 +119,41 @@ def check_view_contents(history: History) -> Iterator[str]:
             yield f"{key} has the checksums {checksums[key]} and {reply.checksum}"
 
 
+def _list_total_rows(totals: dict, store_id: str) -> list[list]:
+    names = ("offer_id", "increment_count", "decision_count", "noised_count", "noised_sum")
+    return [[row[name] for name in names] for row in totals["totals"] if row["segment"].partition(".")[0] == store_id]
+
+
 def check_final_totals(history: History) -> Iterator[str]:
     """P1: every replica's totals hold each acknowledged increment once."""
     for export in history["export"]:
         if export.totals is None:
             yield f"{export.replica} exported no totals"
             continue
-        version, columns = [export.totals["epoch"], export.totals["position"]], ("increment_count", "decision_count")
+        version = [export.totals["epoch"], export.totals["position"]]
         for store_id, statuses in history.by_store["status"].items():
-            rows = [
-                [row["offer_id"], *(row[name] for name in (*columns, "noised_count", "noised_sum"))]
-                for row in export.totals["totals"]
-                if row["segment"].partition(".")[0] == store_id
-            ]
+            rows = _list_total_rows(export.totals, store_id)
             status = None if "revoked" in store_id and version[0] > 1 else statuses[-1]
             yield from _explain_checksum(history, store_id, compute_checksum(rows), version, export.time_s, status)
+
+
+def check_totals_of_copies(history: History) -> Iterator[str]:
+    """P1: after a restore, the totals of a store with a replaced state hold each increment once or not at all."""
+    totals = history["export"][-1].totals
+    for store_id in history.by_store["status"] if totals and totals["epoch"] > 1 else ():
+        increments = [each for each in history.increments.values() if each.store_id == store_id]
+        if not (store_id.startswith("copied") and increments):
+            continue
+        columns = [each.rows for each in increments] + [_list_total_rows(totals, store_id)]
+        offer_ids = sorted({row[0] for rows in columns for row in rows})
+        matrix = np.zeros((len(offer_ids), 4, len(columns)))
+        for index, rows in enumerate(columns):
+            for offer_id, *values in rows:
+                matrix[offer_ids.index(offer_id), :, index] += values
+        summands, sums = np.split(matrix.reshape(-1, len(columns)), [-1], axis=1)
+        factors = np.linalg.lstsq(summands, sums, rcond=None)[0].round().clip(0, 1)
+        if (summands @ factors != sums).any():
+            yield f"the totals of {store_id} are no sum of its increments"
 
 
 def check_acknowledgements(history: History) -> Iterator[str]:

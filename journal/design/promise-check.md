@@ -32,7 +32,7 @@ Each process and each link has its own thread of faults, so they overlap freely,
 | Print cap | At each print, the tally of all terminals and stores is within the cap |
 | Others | Confirmed changes survive, revoked tokens and gateways get nothing, outcomes are in the final state, logged time is right, uploads resume, no coupon code repeats, no process fails |
 
-**Each check can fail.** After a clean run, the history is falsified in 27 ways, and the matching check must report each. With `--planted-bug trusts_copies`,
+**Each check can fail.** After a clean run, the history is falsified in 28 ways, and the matching check must report each. With `--planted-bug trusts_copies`,
 which takes a copied state for the original, the terminals printed 7 coupons too many in 100 s.
 
 - **Most capped offers are for one store.** With chain-wide caps only, the prints that other stores forfeit would hide an excess.
@@ -44,7 +44,7 @@ which takes a copied state for the original, the terminals printed 7 coupons too
 - A test planner seals every few seconds, and the recorder wraps the transport. The product's planner, the amount of noise, redemption caps and the JavaScript terminal do not run.
 - It has no power loss, no full or slow disk, no storm and no growth or upgrade. It does not time planned restarts.
 - A run lasts minutes, and a link is cut for at most 15 s at a time.
-- After a restore, the checksum of a store with a replaced state is only bounded if no prefix of its increments explains it. Its outcomes count only from the last replacement.
+- After a restore, a view of a store with a replaced state is only bounded if no prefix of its increments explains it, but its final totals are solved exactly. Its outcomes count only from the last replacement.
 
 ## Finds
 
