@@ -24,3 +24,6 @@ A cap could also be lowered below its lost grants before the forfeit, which then
 
 So nothing in the state proves that an offer began after a restore, and none gets grants without an operator. Instead the wait has a metric and an
 alert, and `confirm-caps --new` releases one offer while the others wait for the replicas.
+
+An independent test found one more case. `--later` checked only the offers that wait, and an ended offer does not wait. A lost flyer that was
+imported again after its end thus stayed unconfirmed, and a later end granted its cap again: 78 prints of 40. `--later` now names such offers and is refused.

@@ -49,7 +49,7 @@ def resume_caps(forfeits_caps: bool, session: AdminSession) -> None:
 
 @click.command("confirm-caps")
 @click.argument("offer_ids", nargs=-1)
-@click.option("--new", "is_new", is_flag=True, help="The part that is not granted is new budget, so grant it.")
+@click.option("--new", "is_new", is_flag=True, help="Before the restore, it had no cap above what is shown as granted.")
 @click.option(
     "--repeated",
     "is_repeated",
