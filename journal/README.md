@@ -70,6 +70,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Heartbeats for queued requests, and admission by the TLS thread's lag](design/queue-heartbeats.md)
 - [Gateways](design/gateways.md)
 - [The lifecycle test](design/lifecycle-test.md)
+- [An independent check of the promises](design/promise-check.md)
 - [Rolling upgrades, and growth from one replica](design/rolling-upgrades.md)
 - [A view's sections and patches](design/view-sections.md)
 - [Limits on commands](design/command-limits.md)
