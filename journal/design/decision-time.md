@@ -96,5 +96,35 @@ The single rows do not resolve their gains: the check digit saves 1.8 µs with w
 A repeat on a busier host, with two processes of each version, gave 482 to 575 µs before and 442 to 541 after: 8% less on average, and less in all six pairs.
 A terminal also entered `suppress` for each eligible offer. Checking 30 IDs went from 16.4 to 3.7 µs.
 
-**The target is missed.** A bare round trip between two Python processes takes 60 to 100 µs after such a sleep, and the decision itself 45 µs on cold caches. The rest is spread over
+**That missed the target.** A bare round trip between two Python processes takes 60 to 100 µs after such a sleep, and the decision itself 45 µs on cold caches. The rest is spread over
 about thirty calls. A parser in C, such as `httptools`, would be one more compiled dependency of each store, and was not tried.
+
+## A third pass
+
+With cold caches, time follows the number of distinct mechanisms on the path. Removing one at a time, in turns of 100 checkouts on two loaded cores, showed where it is:
+
+| p50 µs, one run of 2,400 checkouts | |
+|---|---|
+| The starting point, which had the agent's changes below | 342 |
+| Without waking the thread that sends reports. I expected this to matter most | 344 |
+| Without a timeout on the agent's socket | 337 |
+| Without the terminal's peek for a closed connection | 324 |
+| With a constant decision | 264 |
+| A bare echo between two Python processes | 44 |
+
+| Kept | Gain in p50, of about 365 µs |
+|---|---|
+| The agent encodes a block's tags once, reads its instance ID once, and uses `Struct` for `NamedTuple` | 15 to 27 |
+| No peek: an `ioctl`, and a `recv` that raised an exception in each checkout | 16, in each of three pairs |
+| The socket's timeout is set only if it is off by 1 ms, and constant headers are formatted once | About 10 together, by subtraction. Single runs did not resolve them |
+| All | 364-370 to 317-319 |
+
+Without the peek, the first checkout after the agent's death is sent and then withdrawn, which costs one report. `select.select` fails above descriptor 1,023, and eventlet removes `select.poll`.
+On a quiet host the agent now takes 224 to 266 µs, so the target holds in some runs only.
+
+In the library, separate branches for keyless checkouts saved 1,530 of 46,350 instructions, and an f-string for `str` 120. That is 9% above 0.3.0's 40,960.
+**The count understates the regression:** with the background threads running, the loop takes 10.0 µs against 6.7. The rest is not isolated. It is not the scenario with matches
+that shares the store, since the time is 9.4 to 10.3 µs without it. The journal's thread and more changes of the leader are the candidates.
+
+40 matches take 1.9 to 2.4 times a plain decision with 60 offers, and 2.4 to 2.7 with 600. With 600, a profile puts most of the excess in the scan for the first matching pair and in
+sampling all offers' levels in every 32nd checkout. Neither was changed.
