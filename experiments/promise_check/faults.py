@@ -149,8 +149,9 @@ class StoreInjector(Injector):
         """The old files overwrite the open ones. The documented remedy for a damaged database follows."""
         self._copy_state(self._copy_directory)
         self.wait_during_fault(8.0)
-        ignored = shutil.ignore_patterns("*-shm")  # Truncating a mapped file causes SIGBUS.
-        shutil.copytree(self._copy_directory, self.target.state_directory, dirs_exist_ok=True, ignore=ignored)
+        for path in self._copy_directory.iterdir():
+            if not path.name.endswith("-shm"):  # Truncating a mapped file causes SIGBUS.
+                (self.target.state_directory / path.name).write_bytes(path.read_bytes())
         shutil.rmtree(self._copy_directory)
         self.wait_during_fault(8.0)
         with self._replace_state():
