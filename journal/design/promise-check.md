@@ -54,7 +54,44 @@ which takes a copied state for the original, the terminals printed 7 coupons too
 | While a restore hid its grants, a cap could be lowered below them (by reading) | Fixed in 3235ca27 |
 | A single replica on an old copy of its whole disk granted again what an absent store held: 136 prints of 100 | A limit, which `docs/limits.md` lacked |
 | An offer that a restore lost, added again with a cap of 20, was printed 39 times from a store's old quota | The same. No surviving record knows that quota |
+| At the limit of all its grants, 9 million ε, a store lost an increment in a restore | [Open](../bugs/lifetime-limit-after-restore.md) |
 | A checker of `tests/faults` failed on a correct clone | [Fixed](../bugs/view-age-checker-with-clones.md) |
+
+## Final runs
+
+The product was that of commit `9180a9f6`. Three runs of `tests.faults` and one or two of this check ran at once, on 13 cores of a shared 32-core virtual machine.
+No seed had been used before.
+
+`python -m tests.faults --stores 16 --gateways 2 --restores --duration 420`, with print caps:
+
+| `--replicas` | `--privacy` | `--seed` | Faults | Requests | Increments | Capped prints | Violations |
+|---|---|---|---|---|---|---|---|
+| 1 | `local` | 850010 | 135 | 31,982 | 5,717 | 169,568 | 0 |
+| 1 | `distributed` | 850015 | 127 | 29,687 | 5,254 | 185,925 | 0 |
+| 3 | `local` | 850030 | 100 | 50,813 | 7,179 | 109,446 | 0 |
+| 3 | `distributed` | 850035 | 54 | 23,531 | 4,096 | 66,098 | 0 |
+| 5 | `local` | 850050 | 75 | 40,708 | 6,983 | 86,716 | 0 |
+| 5 | `distributed` | 850055 | 71 | 27,370 | 4,718 | 82,600 | 0 |
+
+`python -m experiments.promise_check`. It counts a fault for each process or link, so its counts are higher:
+
+| | 1 replica | 3 replicas | 5 replicas |
+|---|---|---|---|
+| Options | `--seed 8601 --gateways 1 --distributed` | `--seed 8603` | `--seed 8605 --no-restores` |
+| Seconds of faults | 2 × 180 | 2 × 180 | 240 |
+| Faults; restores and forced starts | 514; 13 | 502; 5 | 350; 0 |
+| Operators' commands | 112 | 110 | 131 |
+| Requests; acknowledged increments | 4,542; 475 | 4,245; 543 | 3,787; 491 |
+| Checkouts; the slowest in ms | 71,504; 89 | 73,959; 199 | 43,926; 122 |
+| Capped prints; offers printed; those exactly at their cap | 6,326; 93; 15 | 11,896; 145; 53 | 16,982; 224; 40 |
+| Recalls and retirements; the longest delay after a fault in s | 133; 4 | 131; 5 | 224; 2 |
+| Checksums that were exact; only bounded | 1,625; 0 | 1,580; 131 | 1,978; 0 |
+| Outcomes audited; accounts wholly spent | 22,520; 36 | 22,490; 39 | 13,447; 46 |
+| Violations | 0 | [One lost increment](../bugs/lifetime-limit-after-restore.md), in 16 views and 3 replicas' totals | 0 |
+| Falsified histories detected | 28 of 28 | Not tried | 28 of 28 |
+
+The first run with five replicas, of 2 × 180 s, ended before its final audit: an injector set the attributes of a file that the store had just deleted.
+Its 512 faults and 74,977 checkouts had no violation in the checks that need no final state. It was repeated with the same seed, and is not in the table.
 
 ## What failed in the check itself
 
