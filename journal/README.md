@@ -13,6 +13,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Where the time goes in the campaign of 12,000 stores](design/campaign-time.md)
 - [Campaigns with many short-lived offers](design/campaigns.md)
 - [Niches against faulty stores, and the remaining wrong estimates](design/niches-and-wrong-estimates.md)
+- [A budget for niches that faulty stores could explain](design/false-niches.md)
 - [Pacing a store's quota](design/pacing.md)
 - [Late reports in the chain's estimator](design/chain-delays.md)
 - [A demand for late evidence](design/late-demand.md)

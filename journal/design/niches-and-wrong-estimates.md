@@ -27,6 +27,8 @@ The third row meets 15% on `launch-day`, but no row does on `similar-stores`, so
 7012 about 4% of its value, and the fault costs under 0.1% of it. A niche that no row has shown can still be missed: the chain
 with the worst ratio, 100, has 1.01.
 
+That conclusion was wrong: see [false-niches.md](false-niches.md).
+
 ## A store
 
 | Change | Before | After |
