@@ -292,20 +292,25 @@ resends by some milliseconds of the padding, which takes weeks at one increment 
 
 | Case | Bound | Planted bug | Bound |
 |---|---|---|---|
-| One checkout; a repeat customer | 0.83; 0.56 | Private decisions uploaded; too little noise | 3.60; 1.31 |
-| A regular through crashes and claimed renewals | 0.69 | Keys not charged; early renewal | 1.82; 1.97 |
-| A regular and restores | 0.72 | Foreign grants charged as keyless | 1.84 |
-| A regular and an upgrade | 0.76 | The old account charged as keyless | 2.05 |
-| Restores that the coordinator hides | 0.77 | Copies trusted | 2.25 |
-| Distributed: a dishonest coordinator; aggregator | 0.77; 0.77 | The servers collude | 2.83 |
-| Runs that name a level: one checkout; a regular; the first match | 0; 0.21; 0.35 | Keys not charged; None for no match | 1.70; 3.66 |
-| A regular who uses up a quota | 0 | Shared decisions read the private quota; the reserve skips ineligible customers | 2.96; 2.96 |
-| Eight cases of running time, one with a held download | 0 | Seven leaks through timing | 0.04 to 3.07 |
+| One checkout; a repeat customer | 0.84; 0.59 | Private decisions uploaded; too little noise; a request after an outcome | 3.66; 1.33; 2.96 |
+| A regular through crashes and claimed renewals | 0.72 | Keys not charged; early renewal | 1.69; 2.22 |
+| A regular and restores | 0.74 | Foreign grants charged as keyless | 1.49 |
+| A regular and an upgrade | 0.71 | The old account charged as keyless | 2.02 |
+| Restores that the coordinator hides | 0.69 | Copies trusted | 1.77 |
+| Distributed: a dishonest coordinator; aggregator | 0.77; 0.81 | The servers collude | 3.05 |
+| Runs that name a level: one checkout; a regular; the first match | 0.80; 0.64; 0.61 | Keys not charged; None for no match | 1.57; 2.96 |
+| A regular who uses up a quota | 0.73 | Shared decisions read the private quota; the reserve skips ineligible customers | 2.96; 2.96 |
+| The sampler's time, with and without padding | 0; 0 | Noise drawn at the seal | 2.50 |
+| The learner's time, with and without padding | 0; 0 | A refresh that waits for the first redemption | 1.39 |
+| Closing windows, without padding | 0 | A loop over the due decisions | 2.67 |
+| 0.4 ms more work within the padding | 0 | A sleep that rounds to milliseconds | 3.59 |
+| The end of a held download | 0 | No padding | 2.54 |
+| The duration of a block of noise | 0 | Blocks of one draw | 3.34 |
 
-The client attains ε = 1 in the first five rows and with levels, so the gap to 1 is the intervals' width. Every metadata bound without a planted
-bug is 0, and any positive one is a leak. The cases ran on an AMD EPYC virtual machine at commit `61a92ed`,
-and those of levels at `e737c7d`, with only 400 trials (1,000 for the keys). Those of quotas had 200.
-Those of running time need idle cores: with three runnable threads per core, the audit missed two planted leaks.
+The client attains ε = 1 in the first eight rows, so the gap to 1 is the intervals' width. Every metadata bound without a planted
+bug is 0, and any positive one is a leak. All 39 cases ran once at their default trials, on a loaded AMD EPYC virtual machine, in four commands with
+3 to 5 cores each: those of running time at commit `094eeab4`, and the others at `a9f28f23`, which has the same client.
+[One bug report](../bugs/privacy-audit-did-not-finish.md) has the audit's own faults. No case measures the running time of a store with caps.
 
 `tests/client/test_non_interference.py` compares whole transcripts exactly, and the fault checkers follow a
 regular customer through crashes, restores, clones, renewals and upgrades.
