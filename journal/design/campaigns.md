@@ -68,3 +68,15 @@ The guess was that the mean's slope and the attributes would each gain 10% or mo
 Choosing a shared decision's offer by the customer's levels would triple the redemptions per customer, at a third of the regret. But a neighbouring
 customer then moves a redemption between two sums, which quadruples the noise variance. By a rough calculation that gives 0.4 times the information with late
 redemptions, and 1.5 times with immediate ones. It needs a new kind of increment and a new audit.
+
+## The held-out workloads on the final learner
+
+`--seed 1001 --stores 1000` at commit `7c431c2`, without contexts: regret over 0.3.0's was 0.65 to 0.85 for the three with late redemptions, and 0.88 to 1.09 for the five with immediate ones.
+
+`--seed 2002 --stores 1000` at `094eeab4`, with `simulate --sample-stores 150` and the manifest's options. Value lost in percent, with sampling errors of 0.1 to 0.7:
+
+| Workload | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Contexts | Yes | | Yes | | | Yes | | | | | Yes | |
+| `federated` | 37.0 | 9.8 | 26.1 | 3.8 | 2.6 | 49.8 | 20.8 | 13.3 | 11.3 | 6.6 | 24.2 | 5.0 |
+| `local-only` | 39.0 | 19.4 | 30.7 | 13.9 | 5.9 | 50.2 | 25.2 | 26.4 | 18.9 | 12.2 | 26.3 | 29.2 |
