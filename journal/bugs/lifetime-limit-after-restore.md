@@ -7,4 +7,5 @@
 - **Reach.** The limit is 9 million ε: at ε = 1 and one increment every ten minutes, 171 years. At ε = 1,000, it is two months.
 - **Fix.** From log format 5, a resend that is exempt from the other limits is exempt from this one too. The ledger's sum stays at 2^53, because stores decode no larger number,
   and the store gets no new grant. A lower limit for new grants would have left room, but stops stores sooner and fills after repeated restores.
+- **The first fix** left `period_cost` unbounded, so a faulty store could have made its ledger undecodable, and later overflowed a column. A reviewer (a model) found that by reading.
 - **Test.** `tests/client/test_lifetime_limit.py` has this history, which failed, and the same one below the limit.

@@ -54,7 +54,7 @@ which takes a copied state for the original, the terminals printed 7 coupons too
 | While a restore hid its grants, a cap could be lowered below them (by reading) | Fixed in 3235ca27 |
 | A single replica on an old copy of its whole disk granted again what an absent store held: 136 prints of 100 | A limit, which `docs/limits.md` lacked |
 | An offer that a restore lost, added again with a cap of 20, was printed 39 times from a store's old quota | The same. No surviving record knows that quota |
-| At the limit of all its grants, 9 million ε, a store lost an increment in a restore | [Open](../bugs/lifetime-limit-after-restore.md) |
+| At the limit of all its grants, 9 million ε, a store lost an increment in a restore | [Fixed](../bugs/lifetime-limit-after-restore.md) |
 | A checker of `tests/faults` failed on a correct clone | [Fixed](../bugs/view-age-checker-with-clones.md) |
 
 ## Final runs

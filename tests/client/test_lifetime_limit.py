@@ -2,7 +2,11 @@
 
 import pytest
 
-from fedbandit.protocol.messages import RESERVE_PATH
+from fedbandit.coordinator.state.commands import Reserve
+from fedbandit.coordinator.state.uploads import MAX_LIFETIME_COST, check_reserve
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import RESERVE_PATH, Ledger
+from fedbandit.protocol.refusals import RefusalCode
 from tests.client.harness import INCREMENT_COST
 
 
@@ -22,5 +26,24 @@ def test_restore_keeps_the_acknowledged_increments(store, coordinator, monkeypat
     assert coordinator.account.merged_count == 3
     assert coordinator.account.lifetime_cost == max_grant_count * INCREMENT_COST
     assert store.status.lifetime_cost == 3 * INCREMENT_COST
-    store.upload_increment()
-    assert coordinator.account.merged_count == 3
+
+
+@pytest.mark.parametrize("has_keyless", [False, True])
+def test_resends_beyond_the_limit_leave_a_valid_ledger_and_no_new_grant(coordinator, has_keyless):
+    def build_reserve(sequence, cost, granted_epoch):
+        identity = coordinator.account.store_id, coordinator.account.token_hash
+        return Reserve(*identity, sequence, bytes([sequence]) * 32, cost, 0, granted_epoch, has_keyless, True)
+
+    coordinator.restore_backup(coordinator.create_backup())
+    state = coordinator.machine.state
+    state.resend_allowance = 2
+    for sequence in (1, 2):
+        coordinator.apply_command(build_reserve(sequence, MAX_LIFETIME_COST, 1))
+    account = coordinator.account
+    ledger = decode_message(encode_message(state.build_ledger(account)), Ledger)
+    assert (ledger.granted_sequence, ledger.lifetime_cost) == (2, MAX_LIFETIME_COST)
+    assert (ledger.period_cost, account.keyed_cost) == (
+        MAX_LIFETIME_COST * has_keyless,
+        MAX_LIFETIME_COST * (not has_keyless),
+    )
+    assert check_reserve(state, build_reserve(3, 1, 0)).code == RefusalCode.BUDGET_EXHAUSTED

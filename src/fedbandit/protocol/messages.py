@@ -58,7 +58,7 @@ class Ledger(Message, frozen=True):
     """The highest sequence number merged, or 0."""
     merged_count: Count
     lifetime_cost: Count
-    """The sum over all grants."""
+    """The sum over all grants. It and `period_cost` stop at 2**53, which only resends can pass."""
     period_index: Count
     """The current budget period by the coordinator's time. Always 0 if the budget does not renew."""
     period_cost: Count

@@ -109,8 +109,8 @@ def check_reserve(state: CoordinatorState, command: Reserve) -> CheckResult:
     )
     if is_waived and granted.lifetime_cost > MAX_LIFETIME_COST and state.log_format_version >= 5:
         # A ledger cannot show more, and a store at this limit gets no new grant.
-        keyed_cost = min(granted.keyed_cost, MAX_LIFETIME_COST)
-        granted = replace(granted, lifetime_cost=MAX_LIFETIME_COST, keyed_cost=keyed_cost)
+        names = ("lifetime_cost", "period_cost", "keyed_cost")
+        granted = replace(granted, **{name: min(getattr(granted, name), MAX_LIFETIME_COST) for name in names})
     if exceeded_limit := _describe_exceeded_limit(granted, command, current_period_index, is_resend, is_waived):
         return _build_refusal(state, account, RefusalCode.BUDGET_EXHAUSTED, exceeded_limit)
     if (wait_ms := account.next_grant_ms - time_ms) > 0 and not is_exempt:
