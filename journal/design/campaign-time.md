@@ -128,3 +128,19 @@ Wrong guess: that the stolen time came from the first touch of the virtual machi
 - **Memory.** 7 GiB of the 64 are left. 0.5 MiB more per store would use them up.
 - **The spread between stores** is known only roughly from single runs. With its true value, the simulated regret was about a tenth lower.
 - **A host that withholds a third of the CPU time** was not measured again after the changes.
+
+## The run on the final code, at `dc110b1c`
+
+Another virtual machine, with 32 AMD EPYC cores and 125 GiB. Its host withheld 15% to 28% of the CPU time in the first two minutes, in which no core was idle.
+The learner and the host both differ from the run at `bfe89630`, so one run of each does not show which caused the difference.
+
+| | `bfe89630` | `dc110b1c` |
+|---|---|---|
+| Regret per store; `centralized` has 5.8, and that of 0.3.0 7.95 | 11.3 | 13.5 |
+| Useful view in 50% and 90% of the stores, s | 10.2, 13.0 | 12.5, 18.0 |
+| CPU ms per store and second | 1.2 | 1.27 |
+| Increments | 9,561 | 8,729 |
+
+Regret was 3.3 after 10 s, 6.5 after 30 s, 8.5 after 120 s and 9.9 after 300 s. `centralized` had 0.3, 0.5, 1.5 and 2.9, so 6.0 of the gap of 7.7 arose in the first 30 s.
+In those, a store's threads waited for a core for 905 ms per second. The stores that had no useful view when their link failed at 45 s got it at 275 s.
+The slowest of 27 million decisions took 15.4 s of wall time. We did not isolate why; the stores run at a lowered priority on full cores.
