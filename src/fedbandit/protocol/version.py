@@ -1,3 +1,3 @@
 """The version of both distributions."""
 
-VERSION = "0.4.0"
+VERSION = "0.5.0"

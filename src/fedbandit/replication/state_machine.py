@@ -15,7 +15,7 @@ from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.version import VERSION
 from fedbandit.replication.log import Entry, Snapshot
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 """The highest cluster version of this release. Formats differ only in the commands and in the machine's state."""
 FIRST_CLUSTER_VERSION = 5
 """A cluster of an earlier format has this version from its first start with this release."""
