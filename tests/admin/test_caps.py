@@ -91,7 +91,6 @@ def test_import_warns_of_an_offer_whose_limits_leave_it_no_store(tmp_path):
         chain.run_command("stores", "revoke-token", "002")
         rows = ["a,A,1,rural,deli,", "b,B,1,city,deli,", "c,C,1,,,002", "d,D,1,rural,deli,003", "e,E,1,rural,,"]
         path = chain.write_file("flyer.csv", "\n".join(["offer_id,name,value,segments,tags,store_ids", *rows]))
-        for options in (["--dry-run"], []):
+        for options in (["--dry-run"], ["--confirm"]):
             output = chain.run_command("offers", "import", path, *options)
-            assert [each for each in "abcde" if f"no store serves offer {each!r}" in output] == ["a", "c"]
-            assert "segments ['rural'] and tags ['deli']" in output
+            assert "no store serves" in output and "their tags or store_ids: 'a', 'c'. " in output

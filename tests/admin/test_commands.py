@@ -262,7 +262,7 @@ def test_segments_and_the_campaign_limit_what_stores_serve(chain):
         assert [store.select_offer(["apple"]).offer_id for store in (city_store, rural_store)] == [None, "apple"]
         with open_terminal(city_store) as terminal:
             assert terminal.select_offer(["apple"]).offer_id is None
-        chain.run_command("offers", "set-campaign", "--start", "2001-01-01", "--end", "2001-12-31")
+        chain.run_command("offers", "set-campaign", "--start", "2001-01-01", "--end", "2001-12-31", "--confirm")
         wait_for_sync(rural_store, lambda _: rural_store.select_offer().offer_id is None)
     assert chain.run_command("offers", "list").count("ended") == 2
     output = chain.run_command("stores", "import", chain.write_file("stores.csv", "id,segment\n003,country\n"))

@@ -235,7 +235,7 @@ def test_segment_without_an_active_offer_does_not_claim_to_lack_evidence(browser
         open_dashboard(browser, chain)
         leaders = {row[0]: row[2] for row in read_rows(browser, "segments")}
         assert (leaders["city"], leaders["rural"]) == ("no evidence yet", "no active offer")
-        chain.run_command("offers", "set-campaign", "--start", "2090-01-01", "--end", "2090-02-01")
+        chain.run_command("offers", "set-campaign", "--start", "2090-01-01", "--end", "2090-02-01", "--confirm")
         refresh_page(browser)
         assert "No offer is active" in read_text(browser, "leader")
 
@@ -264,7 +264,7 @@ def test_finished_campaign_stays_selectable_after_the_next_begins_and_the_leader
     with run_chain(tmp_path / "chain", 3, stores={"002": "city", "003": "city"}) as chain:
         upload_evidence(chain, "002", "003")
         wait_until(lambda: chain.admin.get_estimates("city")[0].rank)
-        chain.run_command("offers", "set-campaign", "--start", "2090-01-01", "--end", "2090-02-01")
+        chain.run_command("offers", "set-campaign", "--start", "2090-01-01", "--end", "2090-02-01", "--confirm")
         changed_s = chain.admin.get_status().time_s
         wait_until(lambda: chain.admin.get_status().estimates_time_s > changed_s)
         expected = rank_campaign()

@@ -100,9 +100,10 @@ def test_replicas_add_refuses_a_host_that_no_store_can_reach(tmp_path):
 def test_change_that_serves_nothing_has_a_warning(chain):
     add_arguments = ("--name", "Tea", "--value", "1", "--end")
     assert "Warning" not in chain.run_command("offers", "add", "tea", *add_arguments, "2999-01-01")
-    assert "'old', are not served" in chain.run_command("offers", "add", "old", *add_arguments, "2001-01-01")
-    assert "'old', are not served" in chain.run_command("offers", "resume", "old")
-    assert "has passed" in chain.run_command("offers", "set-campaign", "--start", "2001-01-01", "--end", "2001-12-31")
+    assert "ended: 'old'" in chain.run_command("offers", "add", "old", *add_arguments, "2001-01-01", "--confirm")
+    assert "ended: 'old'" in chain.run_command("offers", "resume", "old")
+    dates = ("--start", "2001-01-01", "--end", "2001-12-31")
+    assert "has passed" in chain.run_command("offers", "set-campaign", *dates, "--confirm")
     assert "Confirmed 0 stores" in chain.run_command("stores", "confirm-new", "001", "001")
 
 

@@ -99,9 +99,13 @@ def encode_multipart(fields, file_name=None, content=b""):
 def read_form(page, action):
     """Return the values of the hidden and text fields."""
     text = re.search(f'<form[^>]* action="{action}".*?</form>', page.text, re.DOTALL)[0]
-    return {
-        name: html.unescape(value) for name, value in re.findall(r'<input [^>]*?name="(\w+)" value="([^"]*)"', text)
-    }
+    pairs = re.findall(r'<input (?!type="checkbox")[^>]*?name="(\w+)" value="([^"]*)"', text)
+    return {name: html.unescape(value) for name, value in pairs}
+
+
+def read_confirmation(page):
+    """Return the field that a ticked box for the change's consequences sends."""
+    return {"confirmation": re.search(r'type="checkbox" name="confirmation" value="(\w+)"', page.text)[1]}
 
 
 def upload_file(client, content, **fields):

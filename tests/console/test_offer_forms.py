@@ -23,7 +23,15 @@ from fedbandit.server.http import HttpRequest
 from fedbandit.spreadsheets.readers import parse_offer_cells
 from tests.admin.harness import upload_evidence
 from tests.admin.test_report_process import find_reporter, run_chain_with_reporters
-from tests.console.harness import MULTIPART_TYPE, FormClient, create_user, encode_multipart, read_form, upload_file
+from tests.console.harness import (
+    MULTIPART_TYPE,
+    FormClient,
+    create_user,
+    encode_multipart,
+    read_confirmation,
+    read_form,
+    upload_file,
+)
 from tests.spreadsheets.workbooks import Styled, write_workbook
 from tests.waiting import wait_until
 
@@ -244,9 +252,14 @@ def test_workbook_is_previewed_and_its_errors_name_the_fields_of_the_form(chain)
         in upload_flyer(chain, content, sheet="B").text
     )
     page = upload_flyer(chain, content, sheet="A")
-    assert "outside the campaign: 1, such as &#39;007&#39;" in page.text
-    assert "without a time zone: 3" in upload_flyer(chain, content, sheet="A", time_zone="local").text
-    assert chain.client.post(paths.FLYER_APPLY, read_form(page, paths.FLYER_APPLY)).status == 303
+    assert "because they have ended: &#39;007&#39;" in page.text
+    assert (
+        "3 stores, such as &#39;001&#39;, have no time_zone"
+        in upload_flyer(chain, content, sheet="A", time_zone="local").text
+    )
+    fields = read_form(page, paths.FLYER_APPLY)
+    assert chain.client.post(paths.FLYER_APPLY, fields).status == 400
+    assert chain.client.post(paths.FLYER_APPLY, fields | read_confirmation(page)).status == 303
     assert find_offer(chain, "007").value == 1.234
 
 
@@ -317,12 +330,14 @@ def test_flyer_that_postpones_an_active_offer_has_a_warning_on_the_page_and_in_t
     def create_flyer(start):
         return f"offer_id,name,value,start,end\ncarried-over,Tea,1,{start},2099-01-07\nnext-week,Jam,1,2099-01-01,\n"
 
-    def import_flyer(start, *options):
-        return chain.run_command("offers", "import", chain.write_file("week.csv", create_flyer(start)), *options)
+    def import_flyer(start, *options, exit_code=0):
+        path = chain.write_file("week.csv", create_flyer(start))
+        return chain.run_command("offers", "import", path, *options, exit_code=exit_code)
 
-    expected = "Active offers that stop until their new start: 1, such as 'carried-over'"
+    expected = "Active offers that stop until their new start: 'carried-over'."
     assert "new start" not in import_flyer("2001-01-01") + import_flyer("2002-01-01")
     assert expected in html.unescape(upload_flyer(chain, create_flyer("2099-01-01").encode()).text)
     assert expected in import_flyer("2099-01-01", "--dry-run")
-    assert expected in import_flyer("2099-01-01")
+    assert expected in import_flyer("2099-01-01", exit_code=1)
+    assert expected in import_flyer("2099-01-01", "--confirm")
     assert "new start" not in import_flyer("2099-01-02")

@@ -11,7 +11,7 @@ from fedbandit.coordinator.console import paths
 from fedbandit.coordinator.operator_changes.changes import SetCampaign
 from fedbandit.protocol.store_profile import StoreProfile
 from tests.admin.harness import STORES, run_chain, wait_for_sync
-from tests.console.harness import FormClient, create_user, read_form
+from tests.console.harness import FormClient, create_user, read_confirmation, read_form
 from tests.waiting import wait_until
 
 MORE_STORES = {f"Köln-{index}": "Rhine" for index in range(230, 0, -1)}
@@ -69,8 +69,8 @@ def test_campaign_form_shows_another_users_dates_before_it_overwrites_them(chain
         ({"end": "1999-01-01"}, "is not after the start"),
         ({"end": "01/02/2090"}, "is ambiguous"),
         ({"end": "2090-01-01", "time_zone": "local"}, "only an offer&#39;s dates can be local"),
-        ({"start": "2089-01-01"}, "no store would serve any offer before 2089-01-01 UTC"),
-        ({"start": "2019-01-01", "end": "2021-01-01"}, "that end has passed"),
+        ({"start": "2089-01-01"}, "no store would serve before the campaign&#39;s new start"),
+        ({"start": "2019-01-01", "end": "2021-01-01"}, "the campaign&#39;s end has passed"),
     ],
 )
 def test_invalid_campaign_is_refused_and_stays_in_the_form(chain, edits, expected):
@@ -81,7 +81,8 @@ def test_invalid_campaign_is_refused_and_stays_in_the_form(chain, edits, expecte
 
 
 def test_confirmed_end_in_the_past_stops_the_offers(chain):
-    fields = open_form(chain, paths.CAMPAIGN) | {"start": "2019-01-01", "end": "2021-01-01", "is_confirmed": "on"}
+    fields = open_form(chain, paths.CAMPAIGN) | {"start": "2019-01-01", "end": "2021-01-01"}
+    fields |= read_confirmation(chain.client.post(paths.CAMPAIGN, fields))
     page = chain.client.get(chain.client.post(paths.CAMPAIGN, fields).headers["location"])
     assert "It has ended, so no offer is served" in page.text and chain.admin.get_status().active_offer_count == 0
     chain.run_command("offers", "set-campaign", "--end", "2093-01-01")

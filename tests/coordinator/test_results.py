@@ -169,13 +169,6 @@ def test_interval_of_a_returning_offer_allows_for_half_of_its_earlier_rate():
     assert chain.get_estimates()["tea"].rate_lower < RATES["tea"] / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an offer has one schedule")
-def test_import_of_the_next_run_leaves_the_present_one_active():
-    chain = Chain(14, [Offer("tea", start_s=get_day_start_s(0), end_s=get_day_start_s(7))])
-    chain.apply_change(changes.UpsertOffers((Offer("tea", start_s=get_day_start_s(7), end_s=get_day_start_s(14)),)))
-    assert chain.get_estimates()["tea"].state == "active"
-
-
 def test_offer_that_ends_last_is_not_the_winner():
     chain = Chain(offers=[Offer("tea", end_s=get_day_start_s(1)), Offer("coffee", end_s=get_day_start_s(1))])
     chain.run_day()

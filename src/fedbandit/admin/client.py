@@ -185,16 +185,27 @@ class AdminClient(ServiceClient[AdminConfig]):
         parameters = {name: value for name, value in query.items() if value is not None}
         return self.send_request(f"{path}?{urlencode(parameters)}")
 
-    def submit_change(self, change: Change, *, is_dry_run: bool = False) -> ChangeSummary:
+    def submit_change(self, change: Change, *, is_dry_run: bool = False, is_confirmed: bool = False) -> ChangeSummary:
         """Retries carry the same command ID, so the change is applied once."""
-        request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run)
-        return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeSummary)
+        request = schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run, is_confirmed=is_confirmed)
+        return self._post_change(request, ChangeSummary)
+
+    def preview_change(self, change: Change) -> ChangeReply:
+        return self._post_change(schema.ChangeRequest(secrets.token_hex(16), change, is_dry_run=True), ChangeReply)
 
     def submit_command(
-        self, command_id: str, change: Change, base_position: ChangePosition | None, is_retry: bool = False
+        self,
+        command_id: str,
+        change: Change,
+        base_position: ChangePosition | None,
+        is_retry: bool = False,
+        is_confirmed: bool = False,
     ) -> ChangeReply:
-        request = schema.ChangeRequest(command_id, change, base_position=base_position, is_retry=is_retry)
-        return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), ChangeReply)
+        request = schema.ChangeRequest(command_id, change, False, base_position, is_retry, is_confirmed)
+        return self._post_change(request, ChangeReply)
+
+    def _post_change(self, request: schema.ChangeRequest, reply_type: type[T]) -> T:
+        return decode_body(self.send_request(schema.CHANGES_PATH, msgspec.json.encode(request)), reply_type)
 
 
 def decode_body(content: bytes, body_type: type[T]) -> T:

@@ -36,6 +36,17 @@ class AdminSession:
         self.tokens = TokenRecords(config_path.with_name(TOKENS_FILE_NAME))
         self.changes = ChangeRecords(config_path.with_name(CHANGES_FILE_NAME))
         self.stores_directory = config_path.parent / STORES_DIRECTORY_NAME
+        self.is_confirmed = False
+        """Whether the operator accepts the consequences that need confirmation."""
+        self.show_warning: Callable[[str], None] = logger.warning
+
+    def preview_change(self, change: Change) -> ChangeSummary:
+        """Check the change and show its consequences, without applying it."""
+        reply = self.client.preview_change(change)
+        self._show_consequences(reply)
+        if not self.is_confirmed and any(each.needs_confirmation for each in reply.consequences):
+            self.show_warning("This change needs --confirm.")
+        return reply
 
     def apply_change(self, change: Change) -> ChangeSummary:
         """Apply a change that does not depend on what the command has read."""
@@ -62,6 +73,7 @@ class AdminSession:
             try:  # Without a change, an interrupted run of this command may have made it.
                 for part in () if change is None else split_change(change):
                     reply = self._submit_change(part, position, is_retry=attempt_index > 0)
+                    self._show_consequences(reply)
                     counts.update({name: getattr(reply, name) for name in ChangeSummary.__struct_fields__})
                     position = ChangePosition(reply.receipt.epoch, reply.receipt.number) if reply.receipt else position
                     outcome = "only a part of the stores was changed"
@@ -76,17 +88,21 @@ class AdminSession:
             return ChangeSummary(**counts)
         raise InputError(f"{outcome}, because concurrent changes conflicted {MAX_ATTEMPT_COUNT} times")
 
+    def _show_consequences(self, reply: ChangeReply) -> None:
+        for consequence in reply.consequences:
+            self.show_warning(consequence.message)
+
     def _submit_change(self, change: Change, base_position: ChangePosition, *, is_retry: bool) -> ChangeReply:
         """Record `change` for a later restore, apply it, and record the cluster's confirmation."""
         command_id = secrets.token_hex(16)
         if self.client.config.user is not None:  # A restore reads only the deployment's records.
-            reply = self.client.submit_command(command_id, change, base_position, is_retry)
+            reply = self.client.submit_command(command_id, change, base_position, is_retry, self.is_confirmed)
             if not reply.is_mirrored:
                 logger.warning("the change is in effect, but a restore can lose it: most settings.backup lack it")
             return reply
         self.changes.add_change(command_id, ChangePosition(base_position.epoch, base_position.number + 1), change)
         try:
-            reply = self.client.submit_command(command_id, change, base_position, is_retry)
+            reply = self.client.submit_command(command_id, change, base_position, is_retry, self.is_confirmed)
         except RefusedError:
             self.changes.remove_change(command_id)
             raise

@@ -12,9 +12,29 @@ from fedbandit.protocol.limits import MAX_ID_LENGTH
 
 CONFIG_VARIABLE = "FEDBANDIT_ADMIN_CONFIG"
 
+_CONFIRMATION_KEY = f"{__name__}.is_confirmed"
+
+
+def _record_confirmation(context: click.Context, _parameter: click.Parameter, is_confirmed: bool) -> None:
+    context.meta[_CONFIRMATION_KEY] = is_confirmed
+
+
+def _configure_session(context: click.Context, session: AdminSession) -> AdminSession:
+    session.is_confirmed = context.meta.get(_CONFIRMATION_KEY, False)
+    warnings: list[str] = []
+    session.show_warning = warnings.append
+
+    @context.call_on_close
+    def print_warnings() -> None:
+        """After the command's output, in which a long table would hide them."""
+        for message in warnings:
+            click.echo(f"Warning: {message}", err=True)
+
+    return session
+
 
 def _open_session(context: click.Context, _parameter: click.Parameter, path: Path) -> AdminSession:
-    return AdminSession(find_admin_config(path))
+    return _configure_session(context, AdminSession(find_admin_config(path)))
 
 
 def _open_admin_token_session(context: click.Context, parameter: click.Parameter, path: Path) -> AdminSession:
@@ -26,7 +46,7 @@ def _open_admin_token_session(context: click.Context, parameter: click.Parameter
 
 def _open_deployment_session(context: click.Context, _parameter: click.Parameter, path: Path) -> AdminSession:
     path = find_admin_config(path)
-    return AdminSession(find_deployment_config(path), credentials=load_toml(path, AdminConfig))
+    return _configure_session(context, AdminSession(find_deployment_config(path), load_toml(path, AdminConfig)))
 
 
 def find_deployment_config(path: Path) -> Path:
@@ -71,4 +91,13 @@ session_option = create_config_option("session", callback=_open_session)
 deployment_session_option = create_config_option("session", callback=_open_deployment_session)
 """For a command that reads or writes the files of the deployment directory."""
 admin_token_session_option = create_config_option("session", callback=_open_admin_token_session)
+confirm_option = click.option(
+    "--confirm",
+    is_flag=True,
+    is_eager=True,
+    expose_value=False,
+    callback=_record_confirmation,
+    help="Apply the change despite the consequences for which it was refused.",
+)
+"""It sets `is_confirmed` of the command's session."""
 dry_run_option = click.option("--dry-run", "is_dry_run", is_flag=True, help="Show the changes without applying them.")

@@ -8,15 +8,9 @@ import msgspec
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.output import json_option, print_table, write_json
-from fedbandit.coordinator.caps.report import CapsReport, OfferCaps
-from fedbandit.coordinator.caps.suspension import MAX_NAMED_OFFER_COUNT
+from fedbandit.coordinator.caps.report import CapsReport, OfferCaps, describe_suspended_grants
 from fedbandit.coordinator.operator_changes.changes import ConfirmCaps, ResumeGrants
 from fedbandit.protocol.errors import InputError
-
-SUSPENSION_WARNING = (
-    "Warning: since the restore, stores get no new quotas of capped offers. Once every replica runs and all lost "
-    "changes of offers are repeated, run `fedbandit offers resume-caps`."
-)
 
 
 @click.command("caps")
@@ -79,16 +73,8 @@ def confirm_caps(
 
 
 def warn_about_suspended_grants(report: CapsReport) -> None:
-    if report.offers and report.is_suspended:
-        advice = " A store has quotas that the restore has lost, so that needs --forfeit." * report.has_lost_grants
-        click.echo(SUSPENSION_WARNING + advice, err=True)
-    elif offer_ids := report.waiting_offer_ids:
-        click.echo(
-            f"Warning: a restore may have lost grants, so stores get no new quotas of {len(offer_ids):,} offers, such "
-            f"as {offer_ids[:MAX_NAMED_OFFER_COUNT]}. Run `fedbandit offers confirm-caps ID...`, with --repeated for a "
-            "cap from before the restore, or with --new.",
-            err=True,
-        )
+    if message := describe_suspended_grants(report):
+        click.echo(f"Warning: {message}", err=True)
 
 
 def _print_report(report: CapsReport) -> None:

@@ -8,8 +8,8 @@ import msgspec
 
 from fedbandit.admin.recovery import Recovery
 from fedbandit.cli.csv_options import INPUT_FILE
-from fedbandit.cli.offer_caps import SUSPENSION_WARNING
 from fedbandit.coordinator.admin.formatting import format_minute
+from fedbandit.coordinator.caps.report import SUSPENSION_WARNING
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import generate_token
 
@@ -107,7 +107,7 @@ def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str |
     if unconfirmed_count := sum(each.is_unconfirmed and bool(each.token_hash) for each in state.accounts.values()):
         click.echo(f"{describe_unconfirmed_stores(unconfirmed_count)} `status` shows if that remains so.", err=True)
     if any(offer.has_cap for offer in state.catalogue.offers):
-        click.echo(SUSPENSION_WARNING, err=True)
+        click.echo(f"Warning: {SUSPENSION_WARNING}", err=True)
     click.echo(
         f"Epoch {recovery.epoch} starts from the state of {format_minute(state.time_ms / 1000)}, with "
         f"{state.merged_count:,} increments and {report.recovered_change_count:,} repeated operator changes.\n"

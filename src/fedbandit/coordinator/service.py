@@ -17,7 +17,14 @@ from fedbandit.coordinator.aggregation.holding import HeldUploads
 from fedbandit.coordinator.caps.granting import grant_quotas
 from fedbandit.coordinator.estimates.publisher import publish_estimates
 from fedbandit.coordinator.operator_changes.change_api import build_change_reply, check_new_command
-from fedbandit.coordinator.operator_changes.changes import ChangeReply, UpsertOffers, UpsertStores
+from fedbandit.coordinator.operator_changes.changes import (
+    ChangeReply,
+    Consequence,
+    SetCampaign,
+    UpsertOffers,
+    UpsertStores,
+)
+from fedbandit.coordinator.operator_changes.consequences import Confirmation, check_consequences, list_consequences
 from fedbandit.coordinator.reporting.forwarding import ReportForwarder
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror
 from fedbandit.coordinator.serving import store_api
@@ -129,11 +136,14 @@ class Coordinator:
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
 
-    async def submit_change(self, command: ApplyChange) -> ChangeReply:
+    async def submit_change(self, command: ApplyChange, confirmation: Confirmation = False) -> ChangeReply:
         """Apply the change once for its ID. Raises `InputError`, `RefusedError` or `LogUnavailableError`."""
+        consequences: list[Consequence] = []
         while command.command_id not in self.state.change_outcomes:
             check_new_command(self.state, command)
-            if isinstance(command.change, UpsertOffers | UpsertStores):
+            consequences = list_consequences(self.state, command.change)
+            check_consequences(consequences, confirmation)
+            if isinstance(command.change, UpsertOffers | UpsertStores | SetCampaign):
                 command = replace(command, checked_position=self.state.change_position)
             # A committed command that does not decode would stop every replica.
             command = decode_message(encode_message(command), ApplyChange)
@@ -141,7 +151,7 @@ class Coordinator:
             await self.group_commit.commit(command)
             if command.checked_position in (None, self.state.change_position):
                 break
-        reply = build_change_reply(self.state, command)
+        reply = replace(build_change_reply(self.state, command), consequences=consequences)
         return replace(reply, is_mirrored=await self._settings_mirror.wait_for_majority())
 
     def handle_request(self, request: StoreRequest | RequestBlock | HoldQuery | LinkCheck, respond: Respond) -> None:

@@ -1,6 +1,6 @@
 """fedbandit offers"""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from datetime import tzinfo
 from pathlib import Path
 
@@ -8,18 +8,16 @@ import click
 from msgspec.structs import replace
 
 from fedbandit.admin.session import AdminSession
-from fedbandit.cli.admin_options import dry_run_option, parse_argument_id, session_option
+from fedbandit.cli.admin_options import confirm_option, dry_run_option, parse_argument_id, session_option
 from fedbandit.cli.csv_options import INPUT_FILE, add_date_options, add_flyer_options
-from fedbandit.cli.offer_caps import confirm_caps, list_caps, resume_caps, warn_about_suspended_grants
+from fedbandit.cli.offer_caps import confirm_caps, list_caps, resume_caps
 from fedbandit.cli.offer_results import list_campaigns, rank_offers
 from fedbandit.cli.output import json_option, print_table, write_json
-from fedbandit.cli.profile_warnings import warn_about_offers_without_stores, warn_about_time_zones
 from fedbandit.coordinator.admin import schema
 from fedbandit.coordinator.admin.formatting import (
     format_minute,
     get_offer_state,
 )
-from fedbandit.coordinator.console.flyer_warnings import describe_interruptions
 from fedbandit.coordinator.operator_changes.changes import (
     Change,
     ChangeSummary,
@@ -29,7 +27,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     UpdateOffers,
 )
 from fedbandit.coordinator.operator_changes.offer_import import describe_offer, plan_import
-from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_LEVEL_LIFT, MIN_LEVEL_LIFT
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offer_updates, read_offers
@@ -83,6 +81,7 @@ command.add_command(confirm_caps)
 @click.argument("csv_path", metavar="FILE", type=INPUT_FILE)
 @session_option
 @dry_run_option
+@confirm_option
 @click.option("--retire-missing", is_flag=True, help="Also retire the offers that the file does not list.")
 @add_flyer_options
 def import_offers(
@@ -116,6 +115,7 @@ def import_offers(
 @click.option("--brand", default="", help="The same for the brand.")
 @add_date_options
 @session_option
+@confirm_option
 def add_offer(session: AdminSession, date_order: str | None, time_zone: tzinfo, **cells: str) -> None:
     """Add one offer."""
     offer = parse_offer_cells(cells, date_order, time_zone)
@@ -142,7 +142,6 @@ def pause_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
 def resume_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
     """Show paused offers again."""
     _apply_change(session, UpdateOffers(offer_ids, is_paused=False))
-    _warn_about_unserved_offers(session, offer_ids)
 
 
 @command.command("retire")
@@ -168,6 +167,7 @@ def revalue_offer(offer_id: str, value: str, session: AdminSession) -> None:
 @click.option("--end", required=True, metavar="DATE", help=_END_HELP)
 @add_date_options
 @session_option
+@confirm_option
 def set_campaign(start: str, end: str, date_order: str | None, time_zone: tzinfo, session: AdminSession) -> None:
     """Set the period in which offers are served, and over which exploration and the privacy budget are planned."""
     given_start_s, end_s = parse_period(start, end, date_order, time_zone)
@@ -183,8 +183,6 @@ def set_campaign(start: str, end: str, date_order: str | None, time_zone: tzinfo
     session.run_transaction(plan_change)
     end_text = "without an end" if end_s is None else f"to {format_minute(end_s, time_zone)}"
     click.echo(f"The campaign runs from {format_minute(start_s, time_zone)} {end_text}.")
-    if end_s is not None and end_s <= session.client.get_status().time_s:
-        click.echo("Warning: that end has passed, so no offer is served.", err=True)
 
 
 @command.command("set-level-lifts", context_settings={"ignore_unknown_options": True})
@@ -227,49 +225,22 @@ def _upsert_offers(
 ) -> None:
     """`build_offers` gets the listed offers, and returns those to add or replace with their `copied_fields`."""
     differences: list[tuple[str, str, str]] = []
-    offers: list[Offer] = []
-    catalogue = Catalogue()
 
     def plan_change() -> Change:
-        nonlocal differences, offers, catalogue
+        nonlocal differences
         catalogue = session.client.get_catalogue()
         offers, copied_fields = build_offers(catalogue.offers)
         plan = plan_import(offers, catalogue, retires_others=retires_others)
         differences = plan.differences
         return replace(plan.change, copied_fields=copied_fields)
 
-    if is_dry_run:
-        summary = session.client.submit_change(plan_change(), is_dry_run=True)
-    else:
-        summary = session.run_transaction(lambda _: plan_change())
+    summary = session.preview_change(plan_change()) if is_dry_run else session.run_transaction(lambda _: plan_change())
     if differences:
         print_table(("action", "offer_id", "detail"), differences)
-        if warning := describe_interruptions(offers, catalogue, session.client.get_status().time_s):
-            click.echo(f"Warning: {warning}", err=True)
-    warn_about_offers_without_stores(session, offers)
-    if any(offer.has_cap for offer in offers):
-        warn_about_suspended_grants(session.client.get_caps())
     if is_dry_run:
         click.echo(f"Dry run, nothing was changed. Offers: {_format_summary(summary)}.")
     else:
         _report_change(session, summary)
-        _warn_about_unserved_offers(session, {offer_id for action, offer_id, _ in differences if action == "add"})
-        if differences:
-            warn_about_time_zones(session)
-
-
-def _warn_about_unserved_offers(session: AdminSession, offer_ids: Collection[str]) -> None:
-    if not offer_ids:
-        return
-    time_s, catalogue = session.client.get_status().time_s, session.client.get_catalogue()
-    offers = [offer for offer in catalogue.offers if offer.offer_id in offer_ids]
-    unserved = [each for each in offers if get_offer_state(each, catalogue, time_s) in ("ended", "outside-campaign")]
-    if unserved:
-        click.echo(
-            f"Warning: {len(unserved):,} offers, such as {unserved[0].offer_id!r}, are not served, because they have "
-            "ended or lie outside the campaign; see `offers list`.",
-            err=True,
-        )
 
 
 def _apply_change(session: AdminSession, change: Change) -> None:

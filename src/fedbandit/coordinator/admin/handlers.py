@@ -17,6 +17,7 @@ from fedbandit.coordinator.admin.store_reports import build_chain_status, iterat
 from fedbandit.coordinator.audit import reports as audit
 from fedbandit.coordinator.operator_changes.change_api import check_author, check_new_command
 from fedbandit.coordinator.operator_changes.changes import ChangeReply, ChangeSummary, SetTime
+from fedbandit.coordinator.operator_changes.consequences import Confirmation, list_consequences
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
@@ -151,14 +152,16 @@ async def post_change(coordinator: Coordinator, request: HttpRequest) -> Respons
         check_clock_agrees(body.change.time_s, coordinator.clock.get_time_s())
     if body.is_dry_run:
         check_new_command(coordinator.state, command)
-        return build_json_response(plan_change(coordinator.state, body.change).summary)
-    return build_json_response(await submit_command(coordinator, command))
+        counts = msgspec.structs.asdict(plan_change(coordinator.state, body.change).summary)
+        consequences = list_consequences(coordinator.state, body.change)
+        return build_json_response(ChangeReply(**counts, consequences=consequences))
+    return build_json_response(await submit_command(coordinator, command, body.is_confirmed))
 
 
-async def submit_command(coordinator: Coordinator, command: ApplyChange) -> ChangeReply:
+async def submit_command(coordinator: Coordinator, command: ApplyChange, confirmation: Confirmation) -> ChangeReply:
     """Every interface makes its changes through this function."""
     check_author(coordinator.state, command)
-    reply = await coordinator.submit_change(command)
+    reply = await coordinator.submit_change(command, confirmation)
     counts = {name: getattr(reply, name) for name in ChangeSummary.__struct_fields__}
     fields = {"change": command.change.__struct_config__.tag, "command_id": command.command_id}
     logger.info("applied an operator's change", extra={"fields": fields | counts})

@@ -237,12 +237,14 @@ class UserSummary(Body, frozen=True):
     added_s: float
 
 
-class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Requests with the same `command_id` are applied once. Another change under that ID is refused.
 
     `base_position` is the `epoch` and the `change_count` of an earlier status. The request gets 409 if a change since
     then may have named the same offer, store or setting. With `is_retry`, a pause, retirement, revocation or exclusion
     gets 409 only if such a change may have reinstated its offer or store.
+
+    A dry run lists the change's consequences. If one needs confirmation, the request gets 400 without `is_confirmed`.
     """
 
     command_id: Annotated[str, Meta(min_length=1, max_length=64)]
@@ -250,6 +252,7 @@ class ChangeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_dry_run: bool = False
     base_position: ChangePosition | None = None
     is_retry: bool = False
+    is_confirmed: bool = False
 
 
 class StoresQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

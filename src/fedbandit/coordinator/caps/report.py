@@ -4,10 +4,19 @@ import msgspec
 import numpy as np
 
 from fedbandit.coordinator.caps.records import OfferGrant
-from fedbandit.coordinator.caps.suspension import get_loss_epoch, is_granting_suspended, list_waiting_offer_ids
+from fedbandit.coordinator.caps.suspension import (
+    MAX_NAMED_OFFER_COUNT,
+    get_loss_epoch,
+    is_granting_suspended,
+    list_waiting_offer_ids,
+)
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 
 CAPS_PATH = "/admin/v2/caps"
+SUSPENSION_WARNING = (
+    "since the restore, stores get no new quotas of capped offers. Once every replica runs and all lost changes of "
+    "offers are repeated, run `fedbandit offers resume-caps`."
+)
 
 
 class OfferCaps(msgspec.Struct, frozen=True):
@@ -58,3 +67,16 @@ def build_caps_report(state: CoordinatorState) -> CapsReport:
         get_loss_epoch(state),
         list_waiting_offer_ids(state),
     )
+
+
+def describe_suspended_grants(report: CapsReport) -> str | None:
+    if report.offers and report.is_suspended:
+        advice = " A store has quotas that the restore has lost, so that needs --forfeit." * report.has_lost_grants
+        return SUSPENSION_WARNING + advice
+    if offer_ids := report.waiting_offer_ids:
+        return (
+            f"a restore may have lost grants, so stores get no new quotas of {len(offer_ids):,} offers, such as "
+            f"{offer_ids[:MAX_NAMED_OFFER_COUNT]}. Run `fedbandit offers confirm-caps ID...`, with --repeated for a "
+            "cap from before the restore, or with --new."
+        )
+    return None

@@ -10,6 +10,7 @@ from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.submissions import (
     RejectedFormError,
     build_basis_fields,
+    describe_consequences,
     redirect_to_offers,
     submit_form,
 )
@@ -22,10 +23,6 @@ from fedbandit.spreadsheets.readers import parse_period
 from fedbandit.spreadsheets.time_cells import LOCAL_TIME
 
 _CONFLICT_MESSAGE = "the campaign may have changed since you opened it; check its current dates, and save again"
-
-
-class _UnconfirmedStopError(InputError):
-    pass
 
 
 async def get_form(coordinator: Coordinator, request: HttpRequest) -> Response:
@@ -43,16 +40,13 @@ async def save_campaign(coordinator: Coordinator, request: HttpRequest, form: Fo
 
 
 def _build_change(state: CoordinatorState, submitted: Mapping[str, str]) -> SetCampaign:
-    edits, catalogue, time_s = read_edits(submitted, ("start", "end")), state.catalogue, state.time_ms / 1000
+    edits, catalogue = read_edits(submitted, ("start", "end")), state.catalogue
     if (time_zone := read_time_zone(submitted)) is LOCAL_TIME:
         raise InputError("only an offer's dates can be local; enter a time zone such as Europe/Berlin")
     start_s, end_s = parse_period(edits.get("start", ""), edits.get("end", ""), None, time_zone)
     start_s, end_s = start_s or catalogue.campaign_start_s, end_s if "end" in edits else catalogue.campaign_end_s
     if end_s is not None and end_s <= start_s:
         raise InputError(f"the end, {format_date(end_s, is_end=True)}, is not after the start, {format_date(start_s)}")
-    if not (start_s <= time_s and (end_s is None or time_s < end_s)) and "is_confirmed" not in submitted:
-        period = f"before {format_date(start_s)}" if time_s < start_s else "any more, because that end has passed"
-        raise _UnconfirmedStopError(f"no store would serve any offer {period}; tick the box to confirm that")
     return SetCampaign(start_s, end_s, limits_offers=True)
 
 
@@ -69,7 +63,7 @@ def _render_form(
         "fields": build_fields(texts, submitted, message),
         "time_zone": submitted.get("time_zone", "UTC"),
         "message": message,
-        "needs_confirmation": error is not None and isinstance(error.__cause__, _UnconfirmedStopError),
+        **describe_consequences(error.consequences if error else ()),
         "basis": build_basis_fields(state.change_position),
         "is_refreshed": False,
     }

@@ -8,14 +8,20 @@ from typing import Any
 
 import msgspec
 
-from fedbandit.coordinator.console.flyer_warnings import list_warnings
 from fedbandit.coordinator.console.forms import Form, parse_form
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
-from fedbandit.coordinator.console.submissions import build_basis_fields, redirect_to_offers, submit_form
+from fedbandit.coordinator.console.submissions import (
+    RejectedFormError,
+    build_basis_fields,
+    describe_consequences,
+    redirect_to_offers,
+    submit_form,
+)
 from fedbandit.coordinator.console.upload_process import FlyerJob, UploadResult, parse_upload
 from fedbandit.coordinator.console.uploads import CHOICES, build_upload
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.coordinator.operator_changes.consequences import list_consequences
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
@@ -50,9 +56,10 @@ async def _build_preview(context: ReportContext, request: HttpRequest) -> Respon
             context, request, form.fields, 400, errors=str(error).splitlines(), warnings=flyer.warnings
         )
     fields = build_basis_fields(position) | {"change": msgspec.json.encode(flyer.change).decode()}
-    warnings = flyer.warnings + list_warnings(context.state, flyer.change)
+    consequences = list_consequences(context.state, flyer.change)
+    warnings = flyer.warnings + [each.message for each in consequences]
     values = {"differences": flyer.differences, "summary": summary, "basis": fields, "warnings": warnings}
-    return _render_flyer(context, request, form.fields, 200, **values)
+    return _render_flyer(context, request, form.fields, 200, **values, **describe_consequences(consequences))
 
 
 async def apply_flyer(coordinator: Coordinator, request: HttpRequest, form: Form) -> Response:
@@ -62,7 +69,13 @@ async def apply_flyer(coordinator: Coordinator, request: HttpRequest, form: Form
         except (msgspec.DecodeError, RecursionError) as error:
             raise ProtocolError(f"invalid form: {error}") from error
 
-    return redirect_to_offers(await submit_form(coordinator, request, form, decode_change, _CONFLICT_MESSAGE))
+    try:
+        return redirect_to_offers(await submit_form(coordinator, request, form, decode_change, _CONFLICT_MESSAGE))
+    except RejectedFormError as error:
+        if not error.consequences:
+            raise
+        errors = [each.message for each in error.consequences if each.needs_confirmation]
+        return _render_flyer(coordinator, request, {}, error.status, errors=errors)
 
 
 def _render_flyer(

@@ -18,6 +18,7 @@ from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.submissions import (
     RejectedFormError,
     build_basis_fields,
+    describe_consequences,
     redirect_to_offers,
     submit_form,
 )
@@ -59,7 +60,7 @@ async def save_offer(coordinator: Coordinator, request: HttpRequest, form: Form)
     try:
         return redirect_to_offers(await submit_form(coordinator, request, form, build_change, _CONFLICT_MESSAGE))
     except RejectedFormError as error:
-        return await _render_form(coordinator, request, edited_id, form.fields, error.status, error.refusal.message)
+        return await _render_form(coordinator, request, edited_id, form.fields, error)
 
 
 def _find_offer(coordinator: Coordinator, offer_id: str) -> Offer:
@@ -78,10 +79,9 @@ async def _render_form(
     request: HttpRequest,
     edited_id: str,
     submitted: Mapping[str, str],
-    status: int = 200,
-    message: str = "",
+    error: RejectedFormError | None = None,
 ) -> Response:
-    state = coordinator.state
+    state, message = coordinator.state, error.refusal.message if error else ""
     position, trail = state.change_position, state.audit_trail
     offer = _find_offer(coordinator, edited_id) if edited_id else Offer("")
     entries = await select_entries(trail, AuditQuery(id=edited_id, limit=SHOWN_CHANGE_COUNT)) if edited_id else []
@@ -91,8 +91,10 @@ async def _render_form(
         "segment_names": state.list_populated_segments(),
         "time_zone": submitted.get("time_zone", "UTC"),
         "message": message,
+        **describe_consequences(error.consequences if error else ()),
         "entries": [convert_entry(each, edited_id) for each in reversed(entries)],
         "basis": build_basis_fields(position),
         "is_refreshed": False,
     }
+    status = error.status if error else 200
     return render_page("offer_form.html", status=status, **(describe_visit(coordinator, request) | values))

@@ -7,7 +7,7 @@ applies once, on any replica, and a form that is edited and submitted again is a
 import hashlib
 import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from urllib.parse import parse_qsl, urlencode
 
 import msgspec
@@ -16,7 +16,8 @@ from fedbandit.coordinator.admin.handlers import submit_command
 from fedbandit.coordinator.console import paths
 from fedbandit.coordinator.console.forms import CSRF_FIELD, Form
 from fedbandit.coordinator.console.rendering import build_redirect
-from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, UpdateOffers, is_recall
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, Consequence, UpdateOffers, is_recall
+from fedbandit.coordinator.operator_changes.consequences import UnconfirmedChangeError, compute_consequence_digest
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.protocol.errors import InputError, ProtocolError
@@ -31,7 +32,11 @@ _DATE_ORDER_ADVICE = re.compile(r" \(--date-order \w+\)")
 
 
 class RejectedFormError(RefusedError):
-    """Nothing was changed, and the user can correct the form."""
+    """Nothing was changed, and the user can correct the form, or confirm `consequences`."""
+
+    def __init__(self, refusal: Refusal, consequences: Sequence[Consequence] = ()) -> None:
+        super().__init__(refusal)
+        self.consequences = consequences
 
     @property
     def status(self) -> int:
@@ -48,6 +53,11 @@ class Basis(msgspec.Struct, frozen=True):
 
 def build_basis_fields(position: ChangePosition) -> dict[str, object]:
     return msgspec.structs.asdict(Basis(*position, secrets.token_hex(16)))
+
+
+def describe_consequences(consequences: Sequence[Consequence]) -> dict[str, object]:
+    """Return the values of the macro `confirm_consequences`. Its box confirms only the consequences that it shows."""
+    return {"consequences": consequences, "consequence_digest": compute_consequence_digest(consequences)}
 
 
 async def submit_form(
@@ -83,7 +93,10 @@ async def submit_form(
             is_retry=is_pause,
             interface="page",
         )
-        await submit_command(coordinator, command)
+        await submit_command(coordinator, command, form.fields.get("confirmation", False))
+    except UnconfirmedChangeError as error:
+        refusal = Refusal(RefusalCode.MALFORMED, "the change has consequences; check them, and tick the box to confirm")
+        raise RejectedFormError(refusal, error.consequences) from error
     except InputError as error:
         raise RejectedFormError(Refusal(RefusalCode.MALFORMED, _DATE_ORDER_ADVICE.sub("", str(error)))) from error
     except RefusedError as error:

@@ -1,6 +1,7 @@
 """The changes that an operator can make. Each is atomic and repeatable. They also decode from JSON."""
 
 import hashlib
+from collections.abc import Collection
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -26,6 +27,8 @@ from fedbandit.protocol.store_config import HexKey
 from fedbandit.protocol.store_profile import StoreProfile, UtcOffsets
 from fedbandit.replication.configuration import Name
 from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION
+
+MAX_NAMED_ID_COUNT = 20
 
 
 class Enrolment(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -295,7 +298,22 @@ class ChangeReceipt(msgspec.Struct, frozen=True):
     change_digest: bytes = b""
 
 
+class Consequence(msgspec.Struct, frozen=True):
+    """Something that a change does and its author may not expect, in whole sentences that end with a remedy."""
+
+    message: str
+    needs_confirmation: bool = False
+
+
+def format_ids(ids: Collection[str]) -> str:
+    """List them for a `Consequence`."""
+    text = ", ".join(map(repr, sorted(ids)[:MAX_NAMED_ID_COUNT]))
+    return f"{text} and {len(ids) - MAX_NAMED_ID_COUNT:,} more" if len(ids) > MAX_NAMED_ID_COUNT else text
+
+
 class ChangeReply(ChangeSummary, frozen=True):
     receipt: ChangeReceipt | None = None
     is_mirrored: bool = False
     """Whether a majority's settings.backup has the change, so that a restore keeps it. It is in effect either way."""
+    consequences: list[Consequence] = []
+    """Empty in the reply to a repeated request."""

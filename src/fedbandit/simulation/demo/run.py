@@ -190,7 +190,7 @@ class CampaignRun:
         catalogue = build_catalogue(workload, self._start_s, self._setup.conditions)
         self._offers: tuple[Offer, ...] = catalogue.offers
         admin.submit_change(SetCampaign(catalogue.campaign_start_s, catalogue.campaign_end_s))
-        admin.submit_change(UpsertOffers(catalogue.offers))
+        admin.submit_change(UpsertOffers(catalogue.offers), is_confirmed=True)
         self._fleet.start_campaign(Start(clock.scale, clock.origin_s, self._start_s, workload.duration_s, catalogue))
 
     def _monitor_campaign(self, admin: AdminClient) -> None:
