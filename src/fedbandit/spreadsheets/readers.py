@@ -31,7 +31,7 @@ from fedbandit.protocol.limits import (
     MAX_TIME_S,
     MIN_VIEW_AGE_LIMIT_S,
 )
-from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, is_iana_name
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile
 from fedbandit.spreadsheets.number_cells import AmountParser, parse_count, parse_duration_s, parse_rate
 from fedbandit.spreadsheets.table import (
     MAX_REPORTED_ERROR_COUNT,
@@ -42,6 +42,7 @@ from fedbandit.spreadsheets.table import (
     Table,
     load_file,
     locate_row,
+    normalize_cell,
     read_table,
 )
 from fedbandit.spreadsheets.text_cells import (
@@ -52,7 +53,7 @@ from fedbandit.spreadsheets.text_cells import (
     parse_payload,
     parse_text,
 )
-from fedbandit.spreadsheets.time_cells import TimeParser, format_offer_time
+from fedbandit.spreadsheets.time_cells import TimeParser, format_offer_time, parse_time_zone_name
 
 logger = logging.getLogger(__name__)
 
@@ -89,6 +90,7 @@ _OFFER_COLUMNS = (
     Column("print_cap", ("max_prints", "print_limit"), is_required=False, is_numeric=True),
     Column("redemption_cap", ("max_redemptions", "redemption_limit"), is_required=False, is_numeric=True),
 )
+_VERBATIM_NAMES = frozenset(column.name for column in _OFFER_COLUMNS if column.is_verbatim)
 _AMOUNT = re.compile(r"\W{0,2}\d[\d.,' ]*\W?")
 _AMBIGUOUS_COMMA = re.compile(r"\D*\d+,\d{3}\D*")
 _RANKING_TITLES = frozenset(("rank", "rate", "expected_value"))
@@ -138,7 +140,7 @@ def read_store_file(path: Path, options: CsvOptions) -> StoreFile:
     def parse_row(row: Row) -> tuple[str, str]:
         store_id = keys.parse_key(row)
         if "time_zone" in row.cells:
-            time_zones[store_id] = row.parse_cell("time_zone", _parse_time_zone)
+            time_zones[store_id] = row.parse_cell("time_zone", parse_time_zone_name)
         if "tags" in row.cells:
             tags[store_id] = row.parse_cell("tags", _parse_tags)
         return store_id, row.parse_cell("segment", parse_identifier)
@@ -147,14 +149,6 @@ def read_store_file(path: Path, options: CsvOptions) -> StoreFile:
     if (segment_count := len(set(segments.values()))) > MAX_SEGMENT_COUNT:
         raise InputError(f"{path}: {segment_count:,} different segments; the limit is {MAX_SEGMENT_COUNT}")
     return StoreFile(segments, time_zones, tags)
-
-
-def _parse_time_zone(text: str) -> str:
-    if text and not is_iana_name(text):
-        raise ValueError("is not an IANA time zone such as Europe/Berlin or America/New_York")
-    if text in ("EST", "MST", "HST"):
-        raise ValueError("never has daylight saving time; name the zone like America/New_York or America/Phoenix")
-    return text
 
 
 def unify_segments(path: Path, segments: Mapping[str, str], existing: Collection[str] = ()) -> dict[str, str]:
@@ -236,16 +230,23 @@ def _parse_arguments(
     time_zone: tzinfo,
     listed: Collection[Offer] = (),
 ) -> T:
-    row, options = Row(1, cells), CsvOptions(decimal_mark=".", date_order=date_order, time_zone=time_zone)
+    row = Row(1, {name: normalize_cell(text, name in _VERBATIM_NAMES) for name, text in cells.items()})
+    options = CsvOptions(decimal_mark=".", date_order=date_order, time_zone=time_zone)
     try:
         return parse_row(_OfferParser([row], options, listed), row)
     except ValueError as error:
         raise InputError(str(error)) from error
 
 
+def index_offers(offers: Collection[Offer]) -> dict[str, Offer]:
+    """Return them by ID, and also by the text that a cell with an ID becomes. The API stores an ID as it is given."""
+    by_cell = {normalize_cell(offer.offer_id, is_verbatim=False): offer for offer in offers}
+    return by_cell | {offer.offer_id: offer for offer in offers}
+
+
 class _OfferParser:
     def __init__(self, rows: Sequence[Row], options: CsvOptions, listed: Collection[Offer] = ()) -> None:
-        self._listed = {offer.offer_id: offer for offer in listed}
+        self._listed = index_offers(listed)
         self._keys = KeyColumn("offer_id")
         self._amounts = AmountParser((row.cells.get("value", "") for row in rows), options.decimal_mark)
         time_texts = (row.cells.get(name, "") for row in rows for name in ("start", "end"))

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from datetime import UTC, date, datetime, time, timedelta, timezone, tzinfo
 
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.store_profile import is_iana_name
 
 DATE_ORDERS = ("dmy", "mdy", "ymd")
 LOCAL_TIME = timezone(timedelta(), "local")
@@ -100,13 +101,21 @@ class TimeParser:
         raise ValueError(f"is ambiguous; write it as {choices}")
 
 
+def parse_time_zone_name(text: str) -> str:
+    if text and not is_iana_name(text):
+        raise ValueError("is not an IANA time zone such as Europe/Berlin or America/New_York")
+    if text in ("EST", "MST", "HST"):
+        raise ValueError("never has daylight saving time; name the zone like America/New_York or America/Phoenix")
+    return text
+
+
 def load_time_zone(name: str) -> tzinfo:
     if name == "local":
         return LOCAL_TIME
     try:
-        return UTC if name == "UTC" else zoneinfo.ZoneInfo(name)
-    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError) as error:
-        raise InputError(f"{name[:100]!r} is not an IANA time zone such as Europe/Berlin") from error
+        return UTC if name == "UTC" else zoneinfo.ZoneInfo(parse_time_zone_name(name))
+    except ValueError as error:
+        raise InputError(f"{name[:100]!r} {error}") from error
 
 
 def format_time(time_s: float) -> str:

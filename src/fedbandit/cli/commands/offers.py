@@ -30,7 +30,15 @@ from fedbandit.coordinator.operator_changes.offer_import import describe_offer, 
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_LEVEL_LIFT, MIN_LEVEL_LIFT
-from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, parse_period, read_offer_updates, read_offers
+from fedbandit.spreadsheets.readers import (
+    CsvOptions,
+    index_offers,
+    parse_offer_cells,
+    parse_period,
+    read_offer_updates,
+    read_offers,
+)
+from fedbandit.spreadsheets.table import normalize_cell
 
 _END_HELP = "A date without a time includes that whole day."
 
@@ -121,7 +129,7 @@ def add_offer(session: AdminSession, date_order: str | None, time_zone: tzinfo, 
     offer = parse_offer_cells(cells, date_order, time_zone)
 
     def build_offers(listed: Sequence[Offer]) -> tuple[list[Offer], tuple[str, ...]]:
-        if any(each.offer_id == offer.offer_id for each in listed):
+        if offer.offer_id in index_offers(listed):
             raise InputError(f"offer_id {offer.offer_id!r} exists; change it with `offers revalue` or `offers import`")
         return [offer], ()
 
@@ -133,7 +141,7 @@ def add_offer(session: AdminSession, date_order: str | None, time_zone: tzinfo, 
 @session_option
 def pause_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
     """Stop showing offers until they are resumed."""
-    _apply_change(session, UpdateOffers(offer_ids, is_paused=True))
+    _apply_change(session, UpdateOffers(_resolve_ids(session, offer_ids), is_paused=True))
 
 
 @command.command("resume")
@@ -141,7 +149,7 @@ def pause_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
 @session_option
 def resume_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
     """Show paused offers again."""
-    _apply_change(session, UpdateOffers(offer_ids, is_paused=False))
+    _apply_change(session, UpdateOffers(_resolve_ids(session, offer_ids), is_paused=False))
 
 
 @command.command("retire")
@@ -149,7 +157,7 @@ def resume_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
 @session_option
 def retire_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
     """Remove offers from the catalogue. Their evidence returns if they are added again within 90 days."""
-    _apply_change(session, RetireOffers(offer_ids))
+    _apply_change(session, RetireOffers(_resolve_ids(session, offer_ids)))
 
 
 @command.command("revalue")
@@ -159,7 +167,7 @@ def retire_offers(offer_ids: tuple[str, ...], session: AdminSession) -> None:
 def revalue_offer(offer_id: str, value: str, session: AdminSession) -> None:
     """Set what one redemption earns. What is known about the redemption rate stays."""
     offer = parse_offer_cells({"offer_id": offer_id, "name": offer_id, "value": value})
-    _apply_change(session, UpdateOffers((offer_id,), value=offer.value))
+    _apply_change(session, UpdateOffers(_resolve_ids(session, (offer_id,)), value=offer.value))
 
 
 @command.command("set-campaign")
@@ -241,6 +249,15 @@ def _upsert_offers(
         click.echo(f"Dry run, nothing was changed. Offers: {_format_summary(summary)}.")
     else:
         _report_change(session, summary)
+
+
+def _resolve_ids(session: AdminSession, texts: tuple[str, ...]) -> tuple[str, ...]:
+    """A text is normalized as in `offers add`, unless an offer has exactly that ID."""
+    cells = tuple(normalize_cell(text, is_verbatim=False) for text in texts)
+    if cells == texts:
+        return texts
+    listed_ids = {offer.offer_id for offer in session.client.get_catalogue().offers}
+    return tuple(text if text in listed_ids else cell for text, cell in zip(texts, cells, strict=True))
 
 
 def _apply_change(session: AdminSession, change: Change) -> None:

@@ -21,6 +21,7 @@ from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S, MIN_OFFER_VALUE, MIN
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.protocol.store_profile import is_iana_name
 from fedbandit.replication.state_machine import FORMAT_VERSION
+from fedbandit.spreadsheets.table import normalize_cell
 
 _CONFLICT = Refusal(RefusalCode.CONFLICT, "a change or a restore since base_position conflicts with this change")
 
@@ -49,6 +50,7 @@ def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
             _check_filter(state, offer, listed.get(offer.offer_id, Offer("")))
             check_suspended_caps(state, offer, listed.get(offer.offer_id, Offer("")))
             check_new_period(state, offer, listed.get(offer.offer_id))
+        _check_new_ids(listed, change)
         _check_catalogue_size(state, change)
     elif isinstance(change, changes.ResumeGrants) and not change.forfeits_caps:
         _check_surviving_copies(state)
@@ -129,6 +131,17 @@ def _check_sizes(state: CoordinatorState, change: changes.Change) -> None:
     enrolments = change.stores if isinstance(change, changes.UpsertStores) else ()
     if added_count := sum(each.store_id not in state.accounts for each in enrolments):
         check_store_count(len(state.accounts) + added_count)
+
+
+def _check_new_ids(listed: dict[str, Offer], change: changes.UpsertOffers) -> None:
+    """Two such offers would look alike, and a file could name only one."""
+    if not (new_ids := [offer.offer_id for offer in change.offers if offer.offer_id not in listed]):
+        return
+    kept_ids = [offer.offer_id for offer in change.offers] if change.retires_others else listed
+    ids_by_cell = {normalize_cell(each, is_verbatim=False): each for each in kept_ids if each in listed}
+    for offer_id in new_ids:
+        if (other_id := ids_by_cell.setdefault(normalize_cell(offer_id, is_verbatim=False), offer_id)) != offer_id:
+            raise InputError(f"offer_id {offer_id!a} differs from {other_id!a} only in white space or Unicode form")
 
 
 def _check_catalogue_size(state: CoordinatorState, change: changes.UpsertOffers) -> None:
