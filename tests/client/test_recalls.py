@@ -18,7 +18,16 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import RESEND_PATH, RESERVE_PATH, UPLOAD_PATH, ViewReply
 from fedbandit.protocol.view import ViewVersion
-from tests.client.harness import CATALOGUE, START_S, Coordinator, ManualClock, Store, create_config, fail_writes
+from tests.client.harness import (
+    CATALOGUE,
+    START_S,
+    STORE_ID,
+    Coordinator,
+    ManualClock,
+    Store,
+    create_config,
+    fail_writes,
+)
 from tests.client.holding_link import HoldingLink
 
 MAX_RECALL_DELAY_S = 30
@@ -221,3 +230,27 @@ def test_recall_survives_the_recovery_from_a_damaged_state(store):
     store.link.is_down = False
     store.skip_time(61)
     assert list_served_ids(store) == ["apple", "bread", "cheese"]
+
+
+def test_recall_file_keeps_a_capped_offer_active(tmp_path):
+    catalogue = Catalogue((Offer("apple", 0, print_cap=100), Offer("bread", 1, is_paused=True)))
+    latest, recall_file = LatestCatalogue(ViewVersion(1, 2), catalogue), RecallFile(tmp_path, create_config())
+    recall_file.save_catalogue(latest, is_durable=False)
+    assert recall_file.load_catalogue() == latest
+
+
+def test_recall_of_another_stores_offer_keeps_the_recall_version_through_a_restart(tmp_path):
+    catalogue = Catalogue((*CATALOGUE.offers, Offer("wash", 3, store_ids=("other",))))
+    coordinator = Coordinator(ManualClock(), catalogue=catalogue, segments={STORE_ID: "all", "other": "all"})
+    store = Store(coordinator, tmp_path, link_class=HoldingLink)
+    store.coordinator.publish_prior([0.1, 0.1, 0.1], download_interval_s=3_000.0)
+    store.run_for(100)
+    for offer_id in ("bread", "wash"):
+        store.coordinator.apply_change(UpdateOffers((offer_id,), is_paused=True))
+        store.coordinator.publish_prior([0.1, 0.2, len(offer_id) / 10], download_interval_s=3_000.0)
+        store.run_for(5)
+    recall_version, store.link.is_down = store.client.get_recall_version(), True
+    assert recall_version > store.status.view_version
+    (tmp_path / "recalls.backup").unlink()
+    store.restart_after_crash()
+    assert store.client.get_recall_version() >= recall_version

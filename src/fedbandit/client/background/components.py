@@ -94,7 +94,6 @@ class Components:
             charges = self.database.charge_backup.load_charges(config.store_id)
             saved.apply_changes(charges)
             self.unsaved.apply_changes(charges)
-        self._saved_poll_state: tuple[object, object] | None = None
         self.accountant = Accountant(config.privacy, saved, self.unsaved)
         increments = IncrementTable(self.database, self.unsaved)
         self.uploader = dependencies.uploader_class(config, self.accountant, increments, saved, self.unsaved)
@@ -164,14 +163,12 @@ class Components:
         return reached_limit is not None
 
     def recall_offers(self) -> None:
-        poller = self.dependencies.recall_poller
-        candidates = (self.synchronizer.latest_catalogue, None if poller is None else poller.latest_catalogue)
-        if (latest := max(filter(None, candidates), key=lambda each: each.version, default=None)) is not None:
+        poller, latest = self.dependencies.recall_poller, self.synchronizer.latest_catalogue
+        polled = None if poller is None else poller.latest_catalogue
+        if polled is not None and (latest is None or polled.version > latest.version):
+            self.synchronizer.adopt_catalogue(latest := polled)
+        if latest is not None:
             self.decider.recall_offers(latest)
-            # The synchronizer saves its own, and thereby replaces a newer one of the poller.
-            if latest is not candidates[0] and (state := (latest.catalogue, candidates[0])) != self._saved_poll_state:
-                self._saved_poll_state = state
-                self.unsaved.put_section(Section.LATEST_CATALOGUE, latest)
 
     def poll_blocklist(self) -> None:
         self.blocklist_task.run_unless_busy()

@@ -2,8 +2,8 @@
 
 Invariants:
 - Its catalogue only withholds offers, so a missing, damaged or outdated file is ignored.
-- It has only the fields of catalogue format 1, so a release that refuses the rest of the state still obeys it.
-  Those cannot state a cap, so a capped offer is paused.
+- Its first zlib stream has only the fields of catalogue format 1, so a release that refuses the rest of the state still
+  obeys it. Those cannot state a cap, so a capped offer is paused. If it fits, a second stream has the exact catalogue.
 """
 
 import os
@@ -18,6 +18,7 @@ from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.catalogue_formats import remove_later_fields
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.files import sync_directory
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import compute_tag
 
@@ -34,8 +35,14 @@ class RecallFile:
 
     def load_catalogue(self) -> LatestCatalogue | None:
         with suppress(OSError, zlib.error, ProtocolError):
-            owner_tag, latest = decode_message(zlib.decompress(self._path.read_bytes()), tuple[bytes, LatestCatalogue])
-            return latest if owner_tag == self._owner_tag else None
+            decompressor = zlib.decompressobj()
+            content = decompressor.decompress(self._path.read_bytes())
+            owner_tag, latest = decode_message(content, tuple[bytes, LatestCatalogue])
+            if decompressor.eof and owner_tag == self._owner_tag:
+                with suppress(zlib.error, ProtocolError):
+                    exact = decode_message(zlib.decompress(decompressor.unused_data), LatestCatalogue)
+                    return exact if exact.version == latest.version else latest
+                return latest
         return None
 
     def save_catalogue(self, latest: LatestCatalogue, *, is_durable: bool, served: Catalogue | None = None) -> None:
@@ -52,13 +59,16 @@ class RecallFile:
     def _write_catalogue(self, latest: LatestCatalogue, is_durable: bool) -> bool:
         """Extending the file to the uncompressed size leaves space for a larger catalogue."""
         catalogue = remove_later_fields(latest.catalogue.pause_capped_offers())
-        content = encode_message((self._owner_tag, replace(latest, catalogue=catalogue)))
+        contents = encode_message((self._owner_tag, replace(latest, catalogue=catalogue))), encode_message(latest)
+        first, second = (zlib.compress(each, level=1) for each in contents)
         with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
-            compressed, size = zlib.compress(content, level=1), file.seek(0, os.SEEK_END)
+            size = file.seek(0, os.SEEK_END)
             with suppress(OSError):
-                size += file.write(bytes(max(0, MIN_FILE_BYTES - size, len(content) - size)))
-            if size >= len(compressed) and os.pwrite(file.fileno(), compressed, 0) == len(compressed):
+                size += file.write(bytes(max(0, MIN_FILE_BYTES - size, sum(map(len, contents)) - size)))
+            compressed = (first + second)[:size]
+            if size >= len(first) and os.pwrite(file.fileno(), compressed, 0) == len(compressed):
                 if is_durable:
                     os.fsync(file)
+                    sync_directory(self._path.parent)
                 return True
         return False

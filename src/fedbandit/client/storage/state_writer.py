@@ -108,7 +108,9 @@ class StateWriter:
             finally:
                 if latest_catalogue is not None:
                     served = None if is_committed else served_catalogue
-                    self._recall_file.save_catalogue(latest_catalogue, is_durable=not is_committed, served=served)
+                    self._recall_file.save_catalogue(
+                        latest_catalogue, is_durable=self._database.is_synced, served=served
+                    )
             self._copy_detector.delete_expired_markers()
             if saves_charges:
                 self.charge_backup.save_charges()

@@ -137,6 +137,19 @@ class Synchronizer:
     def list_spare_urls(self) -> list[str]:
         return self._failover.list_spare_urls()
 
+    def adopt_catalogue(self, latest: LatestCatalogue) -> bool:
+        """Return False if `latest_catalogue` is newer.
+
+        Like the decider and the recall file, it takes each other object for a new catalogue, and saves it.
+        """
+        previous = self.latest_catalogue
+        if previous is not None and latest.version < previous.version:
+            return False
+        self.latest_catalogue = latest
+        if previous is None or latest.catalogue is not previous.catalogue:
+            self._unsaved.put_section(Section.LATEST_CATALOGUE, latest)
+        return True
+
     def cancel_waits(self) -> None:
         self._failover.reset_backoff()
         self._backoff_end_s = -math.inf
@@ -223,12 +236,8 @@ class Synchronizer:
     ) -> DecodedView | None:
         """Call it before anything else that can reject the reply, so that its recalls apply regardless."""
         decoded_view, allowed = self.receiver.receive_view(view, request.sent_s + held_s, is_notice=is_notice)
-        previous = self.latest_catalogue
-        if allowed is not None and (previous is None or view.version >= previous.version):
-            self.latest_catalogue = LatestCatalogue(view.version, allowed)
+        if allowed is not None and self.adopt_catalogue(LatestCatalogue(view.version, allowed)):
             self._download_deadline_s = math.inf
-            if previous is None or allowed != previous.catalogue:
-                self._unsaved.put_section(Section.LATEST_CATALOGUE, self.latest_catalogue)
         if decoded_view is None:
             self._check_version(view.version)
         elif not self._failover.is_configured(request.replica_url):
