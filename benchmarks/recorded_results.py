@@ -28,7 +28,8 @@ def main(store_count: int, offer_count: int, segment_count: int) -> None:
     sizes = [len(each) for each in (day.runs, day.basis, day.estimates.offers, day.estimates.segment_rates)]
     click.echo(f"A cold run takes {run_s:.1f} s. A day's runs, basis, offers and segments have {sizes} bytes.")
     days = (replace(day, start_ms=index * periods.DAY_MS, end_ms=(index + 1) * periods.DAY_MS) for index in range(800))
-    results = periods.apply_update(replace(state.results, periods=tuple(days)), ResultsUpdate(), state.time_ms + 2**40)
+    results = replace(state.results, periods=tuple(days))
+    results = periods.apply_update(results, ResultsUpdate(), state.time_ms + 2**40, state.log_format_version)
     state.results = results
     segment_day_count = sum(bool(each.estimates.segment_rates) for each in results.periods)
     click.echo(f"Of 800 days, {segment_day_count} keep their rates by segment.")

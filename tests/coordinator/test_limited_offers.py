@@ -11,7 +11,7 @@ from fedbandit.coordinator.admin.handlers import decode_change_request
 from fedbandit.coordinator.admin.schema import ChangeRequest
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
-from fedbandit.coordinator.results.periods import decode_runs
+from fedbandit.coordinator.results.runs import decode_runs
 from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import encode_message

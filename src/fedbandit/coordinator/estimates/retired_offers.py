@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from fedbandit.coordinator.results.inputs import ResultsInput
-from fedbandit.coordinator.results.periods import decode_runs
 from fedbandit.coordinator.results.records import Run
+from fedbandit.coordinator.results.runs import decode_runs
 from fedbandit.protocol.catalogue import Catalogue, Offer
 
 

@@ -20,6 +20,7 @@ class ResultsInput(msgspec.Struct, frozen=True):
     """None if they are the last job's."""
     released: ReleasedResults | None
     """Only while `until_ms` is None."""
+    log_format_version: int
 
 
 class InputBuilder:
@@ -42,6 +43,7 @@ class InputBuilder:
             [period for start_ms, period in self._sent_periods.items() if period is not previous.get(start_ms)],
             None if self._numbers_key == previous_key else state.offer_numbers.copy(),
             released if results.until_ms is None else None,
+            state.log_format_version,
         )
 
 
@@ -56,10 +58,11 @@ def get_current_results(state: CoordinatorState) -> Results:
     """Return `state.results`, extended to the present. Store it before a change of the catalogue or of the stores."""
     if state.results.until_ms is None or state.results.until_ms >= state.time_ms:
         return state.results
-    return extend_results(state.results, state.catalogue, count_stores(state), state.time_ms, state.get_served_shares())
+    counts, shares = count_stores(state), state.get_served_shares()
+    return extend_results(state.results, state.catalogue, counts, state.time_ms, shares, state.log_format_version)
 
 
 def apply_results_update(state: CoordinatorState, update: ResultsUpdate) -> None:
     if update.migrated is not None and state.results.until_ms is None:
         state.results, state.offer_summaries, state.history = update.migrated, {}, EstimateHistory()
-    state.results = apply_update(get_current_results(state), update, state.time_ms)
+    state.results = apply_update(get_current_results(state), update, state.time_ms, state.log_format_version)

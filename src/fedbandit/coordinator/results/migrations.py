@@ -9,9 +9,10 @@ from fedbandit.coordinator.estimates.evidence_copy import StoredRows
 from fedbandit.coordinator.results import evaluation, tables
 from fedbandit.coordinator.results.basis import MAX_OWNER_COUNT, RowIndex
 from fedbandit.coordinator.results.inputs import ResultsInput
-from fedbandit.coordinator.results.periods import create_period, create_run, decode_runs, list_runs, list_served_ends
+from fedbandit.coordinator.results.periods import create_period, create_run, list_runs, list_served_ends
 from fedbandit.coordinator.results.records import Results, Run
 from fedbandit.coordinator.results.released import OfferSummary
+from fedbandit.coordinator.results.runs import decode_runs
 from fedbandit.protocol.catalogue import Catalogue, Offer
 
 CELL_DTYPE = np.dtype(
@@ -32,7 +33,7 @@ def migrate_results(job: ResultsInput, catalogue: Catalogue, numbers: Mapping[st
     has_started = 1000 * catalogue.campaign_start_s < job.time_ms
     span_s = (catalogue.campaign_start_s, catalogue.campaign_end_s) if has_started else (0.0, None)
     runs = _infer_runs(catalogue, summaries, start_ms, job.time_ms)
-    if (period := create_period(runs, span_s, job.store_counts)) is None:
+    if (period := create_period(runs, span_s, job.store_counts, job.log_format_version)) is None:
         return Results(job.time_ms, migrated_points=points)
     runs, ends_ms = decode_runs(period.runs), list_served_ends(period)
     table = evaluation.create_table(runs, job.store_counts)

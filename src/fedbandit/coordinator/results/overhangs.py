@@ -9,8 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.coordinator.results.basis import TIME_BITS
-from fedbandit.coordinator.results.periods import DAY_MS, decode_runs
+from fedbandit.coordinator.results.periods import DAY_MS
 from fedbandit.coordinator.results.records import Period
+from fedbandit.coordinator.results.runs import decode_runs
 from fedbandit.learning.arrays import IntArray
 from fedbandit.learning.view.demand import get_slot_spans_s
 

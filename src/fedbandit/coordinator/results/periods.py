@@ -7,12 +7,17 @@ time. A recorded run can only grow at its end.
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
-import msgspec
 from msgspec.structs import replace
 
 from fedbandit.coordinator.results.records import Period, Results, ResultsUpdate, Run
+from fedbandit.coordinator.results.runs import (
+    TABLE_FORMAT_VERSION,
+    decode_runs,
+    encode_runs,
+    join_runs,
+    read_format_version,
+)
 from fedbandit.protocol.catalogue import Catalogue, Offer, ServedShares
-from fedbandit.protocol.codec import encode_message
 
 DAY_MS = 86_400_000
 LATE_EVIDENCE_MS = 60 * DAY_MS
@@ -22,19 +27,19 @@ BACKLOG_GRACE_MS = 30 * DAY_MS
 RATE_DAY_COUNT = 371
 """Offers' rates are kept for 53 weeks. Only recorded days count, so that a wrong clock expires nothing."""
 MAX_PERIOD_COUNT = 2_000
-"""Gains are kept for about five years."""
+"""Gains are kept for so many recorded days, about five years. Before log format 6, for so many periods."""
+MAX_PERIODS_PER_DAY = 4
+"""The mean for which that holds. A new campaign or another set of segments begins a period within a day."""
 MAX_PART_BYTES = 64 * 2**20
-"""Separately for the rates by segment, and for the runs, bases and chain-wide rates."""
+"""Separately for the rates by segment, and for the bases and chain-wide rates. Before log format 6, with the runs."""
+MAX_RUN_BYTES = 128 * 2**20
+"""Of all periods. Beyond it, the oldest become final early, and keep their rates."""
 MAX_COPY_BYTES = 16 * 2**20
 """Of the periods in a copy of the settings."""
-MAX_RUN_COUNT = 20_000
-"""A period ends early once it has this many."""
 MAX_SPLIT_DAY_COUNT = 14
 """The older part of a longer gap, as after a jump of logged time, becomes a single period."""
 GAP_GRACE_MS = 14 * DAY_MS
 """After a longer gap, no period becomes final for this long, so that stores can upload and a clock can be corrected."""
-
-decode_runs = msgspec.msgpack.Decoder(list[Run]).decode
 
 
 def extend_results(
@@ -42,7 +47,8 @@ def extend_results(
     catalogue: Catalogue,
     store_counts: Mapping[str, int],
     time_ms: int,
-    served_shares: Mapping[str, ServedShares] | None = None,
+    served_shares: Mapping[str, ServedShares],
+    format_version: int,
 ) -> Results:
     """Record that `catalogue` and `store_counts` have held from `results.until_ms` to `time_ms`."""
     if results.until_ms is None or time_ms <= results.until_ms:
@@ -51,7 +57,7 @@ def extend_results(
     all_runs = list_runs(catalogue, results.until_ms, time_ms, served_shares)
     for start_ms, end_ms in _split_into_days(results.until_ms, time_ms):
         runs = _clip_runs(all_runs, start_ms, end_ms)
-        if store_counts and (period := create_period(runs, span_s, store_counts)):
+        if store_counts and (period := create_period(runs, span_s, store_counts, format_version)):
             _append_period(periods, period)
         elif periods and _is_same_campaign(periods[-1], span_s, start_ms) and periods[-1].campaign_span_s != span_s:
             periods[-1] = replace(periods[-1], campaign_span_s=span_s)
@@ -78,14 +84,17 @@ def create_run(offer: Offer, campaign_start_s: float, served_shares: ServedShare
 
 
 def create_period(
-    runs: Sequence[Run], campaign_span_s: tuple[float, float | None], store_counts: Mapping[str, int]
+    runs: Sequence[Run],
+    campaign_span_s: tuple[float, float | None],
+    store_counts: Mapping[str, int],
+    format_version: int,
 ) -> Period | None:
     """Return None if every run is paused."""
     if not (served := [run for run in runs if not run.is_paused]):
         return None
     start_ms, end_ms = min(run.start_ms for run in served), max(run.end_ms for run in served)
     final_ms = end_ms + math.ceil(1000 * max(run.outcome_window_s for run in served)) + LATE_EVIDENCE_MS
-    encoded_runs = encode_message(_clip_runs(runs, start_ms, end_ms))
+    encoded_runs = encode_runs(_clip_runs(runs, start_ms, end_ms), store_counts, format_version)
     return Period(start_ms, end_ms, 1, campaign_span_s, dict(store_counts), encoded_runs, final_ms)
 
 
@@ -97,7 +106,7 @@ def list_served_ends(period: Period) -> dict[str, int]:
     return ends_ms
 
 
-def apply_update(results: Results, update: ResultsUpdate, time_ms: int) -> Results:
+def apply_update(results: Results, update: ResultsUpdate, time_ms: int, format_version: int) -> Results:
     """`results` extends to `time_ms`. A final period ignores its update."""
     if update.latest is not None:
         results = replace(results, latest=update.latest, estimated_offer_ids=update.estimated_offer_ids)
@@ -111,7 +120,7 @@ def apply_update(results: Results, update: ResultsUpdate, time_ms: int) -> Resul
             periods[index] = replace(period, runs=b"")
     return replace(
         results,
-        periods=_apply_retention(periods),
+        periods=_apply_retention(periods, format_version, update.has_backlog),
         exclusions=update.exclusions,
         has_backlog=update.has_backlog,
     )
@@ -208,25 +217,18 @@ def _is_same_campaign(last: Period, span_s: tuple[float, float | None], time_ms:
 def _append_period(periods: list[Period], period: Period) -> None:
     """Join `period` to the last one if they can be one."""
     period = replace(period, campaign_number=_find_campaign_number(periods, period))
-    if periods and _get_join_key(last := periods[-1]) == _get_join_key(period) and last.runs:
-        runs = decode_runs(last.runs)
-        if len(runs) < MAX_RUN_COUNT:
-            indexes = {(_get_terms(run), run.end_ms): index for index, run in enumerate(runs)}
-            for run in decode_runs(period.runs):
-                if (index := indexes.get((_get_terms(run), run.start_ms))) is None:
-                    runs.append(run)
-                else:
-                    runs[index] = replace(runs[index], end_ms=run.end_ms)
-            periods[-1] = replace(
-                last,
-                end_ms=period.end_ms,
-                campaign_span_s=period.campaign_span_s,
-                store_counts=period.store_counts,
-                runs=encode_message(runs),
-                final_ms=max(last.final_ms, period.final_ms),
-            )
-            return
-    periods.append(period)
+    last = periods[-1] if periods and _get_join_key(periods[-1]) == _get_join_key(period) else None
+    if last is None or not last.runs or (runs := join_runs(last.runs, period.runs)) is None:
+        periods.append(period)
+        return
+    periods[-1] = replace(
+        last,
+        end_ms=period.end_ms,
+        campaign_span_s=period.campaign_span_s,
+        store_counts=period.store_counts,
+        runs=runs,
+        final_ms=max(last.final_ms, period.final_ms),
+    )
 
 
 def _extract_part(period: Period, start_ms: int, end_ms: int, step_ms: int = 0) -> Period | None:
@@ -236,36 +238,39 @@ def _extract_part(period: Period, start_ms: int, end_ms: int, step_ms: int = 0) 
     runs = (
         replace(run, start_ms=run.start_ms - step_ms, end_ms=run.end_ms - step_ms) for run in decode_runs(period.runs)
     )
-    return create_period(_clip_runs(runs, start_ms, end_ms), period.campaign_span_s, period.store_counts)
-
-
-def _get_terms(run: Run) -> Run:
-    return replace(run, start_ms=0, end_ms=0)
+    clipped_runs = _clip_runs(runs, start_ms, end_ms)
+    return create_period(clipped_runs, period.campaign_span_s, period.store_counts, read_format_version(period.runs))
 
 
 def _get_join_key(period: Period) -> object:
     return period.start_ms // DAY_MS, period.campaign_number, list(period.store_counts)
 
 
-def _measure_parts(period: Period) -> tuple[int, int]:
-    """Return the two sizes that `MAX_PART_BYTES` limits."""
+def _measure_parts(period: Period) -> tuple[int, int, int]:
+    """Return the bytes of the rates by segment, of the basis with the chain-wide rates, and of the runs."""
     offers, segment_rates = (
         (period.estimates.offers, period.estimates.segment_rates) if period.estimates else (b"", b"")
     )
-    return len(segment_rates), len(period.runs) + len(period.basis) + len(offers)
+    return len(segment_rates), len(period.basis) + len(offers), len(period.runs)
 
 
-def _apply_retention(periods: Sequence[Period]) -> tuple[Period, ...]:
-    """A period that loses a part becomes final."""
-    kept, days, segment_bytes, offer_bytes = [], set(), 0, 0
-    for period in reversed(periods[-MAX_PERIOD_COUNT:]):
+def _apply_retention(periods: Sequence[Period], format_version: int, has_backlog: bool) -> tuple[Period, ...]:
+    """Only newer rates evict rates. A period that loses a part becomes final."""
+    has_run_limit = format_version >= TABLE_FORMAT_VERSION
+    kept, days, segment_bytes, offer_bytes, run_bytes = [], set(), 0, 0, 0
+    for period in reversed(periods[-MAX_PERIOD_COUNT * (MAX_PERIODS_PER_DAY if has_run_limit else 1) :]):
         days.add(period.start_ms // DAY_MS)
+        if len(days) > MAX_PERIOD_COUNT:
+            break
         sizes, estimates = _measure_parts(period), period.estimates
-        segment_bytes, offer_bytes = segment_bytes + sizes[0], offer_bytes + sizes[1]
-        if sizes[1] and (len(days) > RATE_DAY_COUNT or offer_bytes > MAX_PART_BYTES):
+        segment_bytes, run_bytes = segment_bytes + sizes[0], run_bytes + sizes[2]
+        offer_bytes += sizes[1] if has_run_limit else sizes[1] + sizes[2]
+        if (sizes[1] or sizes[2]) and (len(days) > RATE_DAY_COUNT or offer_bytes > MAX_PART_BYTES):
             gains = estimates and replace(estimates, offers=b"", segment_rates=b"")
             period = replace(period, runs=b"", basis=b"", estimates=gains, store_counts={})
         elif estimates and sizes[0] and segment_bytes > MAX_PART_BYTES:
             period = replace(period, runs=b"", estimates=replace(estimates, segment_rates=b""))
+        elif estimates and sizes[2] and run_bytes > MAX_RUN_BYTES * (1 + has_backlog):
+            period = replace(period, runs=b"")
         kept.append(period)
     return tuple(reversed(kept))

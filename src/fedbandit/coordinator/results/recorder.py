@@ -16,8 +16,9 @@ from fedbandit.coordinator.results.basis import BASIS_DTYPE, RowIndex, compare_b
 from fedbandit.coordinator.results.inputs import ResultsInput
 from fedbandit.coordinator.results.migrations import migrate_results
 from fedbandit.coordinator.results.overhangs import ServedTimes
-from fedbandit.coordinator.results.periods import DAY_MS, create_run, decode_runs, extend_results, list_served_ends
+from fedbandit.coordinator.results.periods import DAY_MS, create_run, extend_results, list_served_ends
 from fedbandit.coordinator.results.records import Estimates, Period, PeriodUpdate, Results, ResultsUpdate
+from fedbandit.coordinator.results.runs import decode_runs
 from fedbandit.coordinator.results.tables import HAS_EVIDENCE, LOG_SD, LOWER, UPPER, Table
 from fedbandit.learning.arrays import IndexArray, IntArray, sum_by_index
 from fedbandit.learning.estimation.evidence import ChainDescription
@@ -75,7 +76,8 @@ class ResultRecorder:
             migrated = migrate_results(job, catalogue, self._offer_numbers, rows)
             return msgspec.structs.replace(update, migrated=migrated, has_backlog=True)
         results = Results(job.until_ms, tuple(self._periods.values()))
-        periods = extend_results(results, catalogue, job.store_counts, job.time_ms, chain.served_shares).periods
+        shares, format_version = chain.served_shares, job.log_format_version
+        periods = extend_results(results, catalogue, job.store_counts, job.time_ms, shares, format_version).periods
         # After a restore, logged time can be behind the periods from a copy of the settings.
         periods = tuple(each for each in periods if each.end_ms <= job.time_ms)
         updates, has_backlog = self._update_periods(periods, rows, chain, job.time_ms)

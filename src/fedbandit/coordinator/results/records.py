@@ -46,7 +46,7 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
     store_counts: dict[str, int]
     """By segment, without revoked stores."""
     runs: bytes
-    """Each `Run`, in MessagePack. Empty once the period is final."""
+    """Of `runs.encode_runs`. Empty once the period is final."""
     final_ms: int
     """From this time on, late evidence is ignored."""
     estimates: Estimates | None = None
