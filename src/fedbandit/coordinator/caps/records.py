@@ -58,6 +58,17 @@ class OfferGrant(NamedTuple):
         )
 
 
+class CapHistory(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the catalogue no longer shows of an offer ID's caps, from log format 6 on. Pairs are as in `get_caps`."""
+
+    highest_caps: tuple[int, int] = (0, 0)
+    """Those that were lowered, removed or retired since a restore, which can have lost their grants."""
+    base_counts: tuple[int, int] = (0, 0)
+    """What was granted when the cap was last raised. The schedule applies to the rest."""
+    retired_end_s: float | None = None
+    """Its end at its last retirement."""
+
+
 class CapConfirmations(msgspec.Struct, frozen=True):
     """The operator's statements about restores that lost grants. Each value is the epoch that such a restore began."""
 

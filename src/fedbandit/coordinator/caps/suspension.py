@@ -4,7 +4,7 @@ Invariant: after such a restore, an offer gets grants only once the operator has
 cannot show that a cap is new, because the lost history can have had any offer, cap and dates.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from fedbandit.coordinator.caps.records import CapConfirmations, OfferGrant, get_caps
 from fedbandit.coordinator.operator_changes.changes import ConfirmCaps
@@ -49,13 +49,21 @@ def _list_unconfirmed_offers(state: CoordinatorState) -> list[Offer]:
     ]
 
 
-def forfeit_caps(state: CoordinatorState, offers: Iterable[Offer]) -> dict[str, OfferGrant]:
-    """Return the grants with the caps of `offers` counted as wholly granted."""
+def forfeit_caps(
+    state: CoordinatorState, offers: Iterable[Offer], epoch: int, confirmed_epochs: Mapping[str, int]
+) -> dict[str, OfferGrant]:
+    """Return the grants with the caps of `offers` counted as wholly granted.
+
+    So are the caps that the catalogue no longer shows, of each offer whose confirmation precedes `epoch`.
+    """
+    caps = [(offer.offer_id, get_caps(offer)) for offer in offers]
+    caps += [
+        (key, each.highest_caps) for key, each in state.cap_histories.items() if confirmed_epochs.get(key, 0) < epoch
+    ]
     grants = state.offer_grants.copy()
-    for offer in offers:
-        if offer.has_cap:
-            old = grants.get(offer.offer_id, OfferGrant(first_ms=state.time_ms))
-            grants[offer.offer_id] = old.raise_counts(*get_caps(offer))
+    for offer_id, counts in caps:
+        if any(counts):
+            grants[offer_id] = grants.get(offer_id, OfferGrant(first_ms=state.time_ms)).raise_counts(*counts)
     return grants
 
 

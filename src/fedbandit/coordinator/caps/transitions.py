@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.caps.records import (
     MAX_LEAD_TIME_S,
+    CapHistory,
     ClaimQuotas,
     GrantRound,
     OfferGrant,
@@ -86,14 +87,19 @@ def record_merged_copy(state: CoordinatorState, replica_name: str, settings: Set
 
 def suspend_grants(state: CoordinatorState) -> None:
     """Call it before the epoch changes. The lost history can have other rounds and other holders."""
+    state.cap_histories = {
+        key: each if is_offer_suspended(state, key) else replace(each, highest_caps=(0, 0))
+        for key, each in state.cap_histories.items()
+    }
     state.quotas, state.grant_status = QuotaState(earlier_round_counts=list_round_counts(state)), "suspended"
 
 
 def merge_grants(state: CoordinatorState, settings: Settings) -> None:
     """Include what a copy of the settings has recorded."""
     merged, counts = state.offer_grants.copy(), state.quotas.earlier_round_counts
+    archived_ids = settings.offer_grants.keys() - settings.offer_ids  # None before log format 6.
     for offer_id, grant in settings.offer_grants.items():
-        if offer_id in state.offer_numbers:
+        if offer_id in state.offer_numbers or offer_id in archived_ids:
             own = merged.get(offer_id, grant)
             merged[offer_id] = own.raise_counts(*grant[:2])._replace(first_ms=min(own.first_ms, grant.first_ms))
     state.offer_grants, state.cap_confirmations = merged, merge_confirmations(state, settings.cap_confirmations)
@@ -117,11 +123,12 @@ def check_lowered_caps(state: CoordinatorState, offers: Iterable[Offer], listed:
 
 
 def check_suspended_caps(state: CoordinatorState, offer: Offer, listed: Offer) -> None:
-    """Until the operator resumes grants, stores can hold all of the listed caps, whatever the record shows."""
+    """Until the operator resumes grants, stores can hold all of the highest caps, whatever the record shows."""
     if not (is_granting_suspended(state) and is_offer_suspended(state, offer.offer_id)):
         return
-    for name, cap, old_cap in zip(_CAP_NAMES, get_caps(offer), get_caps(listed), strict=True):
-        if 0 < cap < old_cap:
+    highest_caps = state.cap_histories.get(offer.offer_id, CapHistory()).highest_caps
+    for name, cap, *old_caps in zip(_CAP_NAMES, get_caps(offer), get_caps(listed), highest_caps, strict=True):
+        if 0 < cap < (old_cap := max(old_caps)) and cap != old_caps[0]:
             raise InputError(
                 f"offer_id {offer.offer_id!r}: {name} {old_cap:,} cannot be lowered to {cap:,}, because the restore "
                 "may have lost grants; pause the offer, or first run `fedbandit offers resume-caps`"

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.differences import Origin, build_entry
 from fedbandit.coordinator.audit.trail import add_entry
+from fedbandit.coordinator.caps.history import record_cap_changes
 from fedbandit.coordinator.caps.records import CapConfirmations, GrantStatus, OfferGrant
 from fedbandit.coordinator.caps.suspension import forfeit_caps, merge_confirmations
 from fedbandit.coordinator.caps.transitions import check_lowered_caps
@@ -147,6 +148,7 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
     if plan.catalogue is not None and plan.catalogue != state.catalogue:
         state.offer_numbers.update((offer.offer_id, offer.number) for offer in plan.catalogue.offers)
         _record_segment_limits(state, plan.catalogue)
+        record_cap_changes(state, plan.catalogue)
         state.catalogue, is_served_differently = plan.catalogue, True
     if is_served_differently:
         state.store_catalogues = {}
@@ -436,7 +438,8 @@ def _plan_resumption(state: CoordinatorState, change: changes.ResumeGrants) -> P
     if change.forfeits_caps:
         epoch, confirmed_epochs = min(change.epoch, state.version.epoch), confirmations.offer_epochs
         offers = (offer for offer in state.catalogue.offers if confirmed_epochs.get(offer.offer_id, 0) < epoch)
-        grants, confirmations = forfeit_caps(state, offers), merge_confirmations(state, CapConfirmations(epoch))
+        grants = forfeit_caps(state, offers, epoch, confirmed_epochs)
+        confirmations = merge_confirmations(state, CapConfirmations(epoch))
     if change.epoch == state.version.epoch and status != "forfeited":
         status = "forfeited" if change.forfeits_caps else "active"
         if status == "active" and state.quotas.has_lost_rounds:
@@ -449,9 +452,10 @@ def _plan_confirmation(state: CoordinatorState, change: changes.ConfirmCaps, lis
     epochs = dict.fromkeys((*change.new_offer_ids, *change.repeated_offer_ids), change.loss_epoch)
     for offer_id in epochs:
         _get_existing(listed, "offer_id", offer_id)
-    grants = forfeit_caps(state, map(listed.__getitem__, change.repeated_offer_ids))
     later_caps_epoch = change.loss_epoch if change.includes_later_caps else 0
     confirmations = merge_confirmations(state, CapConfirmations(0, epochs, later_caps_epoch))
+    repeated = map(listed.__getitem__, change.repeated_offer_ids)
+    grants = forfeit_caps(state, repeated, later_caps_epoch, confirmations.offer_epochs)
     summary = _count_changes([((state.offer_grants, state.cap_confirmations), (grants, confirmations))])
     return Plan(summary, offer_grants=grants, cap_confirmations=confirmations)
 

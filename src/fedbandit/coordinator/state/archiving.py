@@ -12,7 +12,7 @@ from fedbandit.protocol.catalogue import Offer
 
 RETIRED_RETENTION_MS = 90 * DAY_MS
 MAX_RETIRED_COUNT = 20_000
-"""Beyond it, those that were retired first go early, also if late evidence could still change their results."""
+"""Beyond it, the first retired go early, also if late evidence could change their results. Their grants stay."""
 PASS_INTERVAL_MS = DAY_MS // 4
 MAX_PASS_OFFER_COUNT = 4_000
 MAX_PASS_ROW_COUNT = 32_000
@@ -42,8 +42,35 @@ def archive_retired_offers(state: CoordinatorState) -> None:
             offer_ids.append(offer_id)
     if len(offer_ids) < max_count:
         archive.pass_ms = time_ms
+    if state.log_format_version >= 6:
+        _expire_grants(state, offer_ids)
+    elif offer_ids:
+        _remove_grants(state, state.offer_grants.keys() & offer_ids)
     if offer_ids:
         _remove_offers(state, offer_ids)
+
+
+def _expire_grants(state: CoordinatorState, archived_ids: list[str]) -> None:
+    """Stores keep a retired offer's quotas for almost `RETIRED_RETENTION_MS`, however early it is archived."""
+    archive, capped_ids = state.offer_archive, state.offer_grants | state.cap_histories
+    default_ms = state.time_ms + RETIRED_RETENTION_MS  # For a grant from a copy of the settings.
+    expiries_ms = {
+        each: archive.grant_expiries_ms.get(each, default_ms) for each in capped_ids if each not in state.offer_numbers
+    }
+    for offer_id in filter(capped_ids.__contains__, archived_ids):
+        limits = state.past_segment_limits.get(state.offer_numbers[offer_id])
+        retirement_ms = max(archive.retirements_ms[offer_id], limits[-1].end_ms if limits else 0)
+        expiries_ms[offer_id] = retirement_ms + RETIRED_RETENTION_MS
+    archive.grant_expiries_ms = {key: each for key, each in expiries_ms.items() if each >= state.time_ms}
+    if expired_ids := expiries_ms.keys() - archive.grant_expiries_ms.keys():
+        _remove_grants(state, expired_ids)
+        state.record_settings_change(())
+
+
+def _remove_grants(state: CoordinatorState, offer_ids: set[str]) -> None:
+    if offer_ids:
+        state.offer_grants = {key: each for key, each in state.offer_grants.items() if key not in offer_ids}
+        state.cap_histories = {key: each for key, each in state.cap_histories.items() if key not in offer_ids}
 
 
 def _remove_offers(state: CoordinatorState, offer_ids: list[str]) -> None:
@@ -52,8 +79,6 @@ def _remove_offers(state: CoordinatorState, offer_ids: list[str]) -> None:
     for offer_id in offer_ids:
         state.past_segment_limits.pop(state.offer_numbers.pop(offer_id), None)
         del state.offer_archive.retirements_ms[offer_id]
-    if not state.offer_grants.keys().isdisjoint(offer_ids):
-        state.offer_grants = {key: each for key, each in state.offer_grants.items() if key in state.offer_numbers}
     confirmed_epochs = {
         key: each for key, each in state.cap_confirmations.offer_epochs.items() if key in state.offer_numbers
     }

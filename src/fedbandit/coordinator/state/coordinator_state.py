@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from fedbandit.coordinator.audit.trail import AuditTrail
-from fedbandit.coordinator.caps.records import CapConfirmations, GrantStatus, OfferGrant, QuotaState
+from fedbandit.coordinator.caps.records import CapConfirmations, CapHistory, GrantStatus, OfferGrant, QuotaState
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign, uses_existing_system
 from fedbandit.coordinator.operator_changes.changes import ChangePosition, ChangeReceipt, ChangeSummary
 from fedbandit.coordinator.results.records import Results
@@ -232,7 +232,9 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """How many offers got their number from an increment, because a restored backup lacked them."""
 
     offer_grants: dict[str, OfferGrant] = {}
-    """By ID, until the offer is archived. It is replaced, never mutated."""
+    """By ID, until 90 days after the offer's retirement. It is replaced, never mutated."""
+    cap_histories: dict[str, CapHistory] = {}
+    """By ID, for as long."""
     grant_status: GrantStatus = "active"
     cap_confirmations: CapConfirmations = CapConfirmations()
     quotas: QuotaState = msgspec.field(default_factory=QuotaState)

@@ -30,6 +30,8 @@ class OfferArchive(msgspec.Struct):
     """By the ID of each offer that has a number and is not in the catalogue, when a pass first found it so."""
     pass_ms: int = 0
     """The time of the last pass that left nothing to archive."""
+    grant_expiries_ms: dict[str, int] = {}
+    """By the ID of each capped offer that was archived early, until when its grants count. From log format 6 on."""
 
     def contains_id(self, offer_id: str) -> bool:
         hashes, key = self.id_hashes, _hash_id(offer_id)
