@@ -243,11 +243,14 @@ def test_recall_of_another_stores_offer_keeps_the_recall_version_through_a_resta
     catalogue = Catalogue((*CATALOGUE.offers, Offer("wash", 3, store_ids=("other",))))
     coordinator = Coordinator(ManualClock(), catalogue=catalogue, segments={STORE_ID: "all", "other": "all"})
     store = Store(coordinator, tmp_path, link_class=HoldingLink)
-    store.coordinator.publish_prior([0.1, 0.1, 0.1], download_interval_s=3_000.0)
-    store.run_for(100)
+
+    def omit_model(path, status, body):
+        reply = decode_message(body, ViewReply)
+        return status, encode_message(replace(reply, view=replace(reply.view, estimates=None, lacks_estimates=True)))
+
+    store.link.rewrite_reply = omit_model
     for offer_id in ("bread", "wash"):
-        store.coordinator.apply_change(UpdateOffers((offer_id,), is_paused=True))
-        store.coordinator.publish_prior([0.1, 0.2, len(offer_id) / 10], download_interval_s=3_000.0)
+        coordinator.apply_change(UpdateOffers((offer_id,), is_paused=True))
         store.run_for(5)
     recall_version, store.link.is_down = store.client.get_recall_version(), True
     assert recall_version > store.status.view_version
