@@ -61,13 +61,8 @@ def renew_with_the_coordinator(monkeypatch):
 
 
 def renew_after_half_a_period(monkeypatch):
-    load_account = Accountant.__init__
-
-    def load_with_a_short_period(self, *arguments):
-        load_account(self, *arguments)
-        self._period_s *= 0.55
-
-    monkeypatch.setattr(Accountant, "__init__", load_with_a_short_period)
+    get_period_s = Accountant._period_s.fget
+    monkeypatch.setattr(Accountant, "_period_s", property(lambda self: 0.55 * get_period_s(self)))
 
 
 def charge_the_old_account_as_keyless(monkeypatch):

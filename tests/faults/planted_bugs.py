@@ -247,7 +247,7 @@ def _forget_keys_at_start() -> None:
 
     def load_no_charges(self, saved, unsaved) -> None:
         load_charges(self, saved, unsaved)
-        self.clear_charges()
+        self.delete_rows(self.row_count)
 
     KeyCharges.__init__ = load_no_charges
 

@@ -74,6 +74,8 @@ class Ledger(Message, frozen=True):
     """None unless a restore may have lost grants. Then the sequence number and digest of the highest known one."""
     sequence_bound: Count = 0
     """Then also above the sequence number of every lost grant."""
+    renewal_ms: Count | None = 0
+    """The length of the coordinator's period, or None if the budget does not renew. 0.4.0 does not state it."""
 
 
 class Hold(Message, frozen=True):

@@ -4,7 +4,9 @@ Each customer key has an account, and all keyless checkouts share one. A cost wh
 counts against every account.
 
 Invariant: an increment is charged only to accounts that then stay within the limit in the store's configuration, and a
-period lasts at least `renew_every_days` of proven time. The coordinator's ledger can only lower what is left.
+period lasts at least `renew_every_days` of proven time. The coordinator's ledger can only lower what is left, and
+lengthen the period. A key's charge stays until both the store's and the coordinator's period of that charge have ended.
+The ledger itself limits the keyless account in the coordinator's period.
 """
 
 import math
@@ -46,11 +48,15 @@ class _Account(msgspec.Struct, array_like=True):
     ledger_period_index: int | None = None
     """The coordinator's period at the first charge in this one."""
     max_sealed_cost: int = 0
-    """The highest total, with common costs, of an account that the latest increment was charged to."""
+    """The highest total in this period, with common costs, of an account that the latest increment was charged to."""
     has_unknown_charges: bool = False
     """Whether this state began, in this period, with a ledger that may lack the grants of an earlier state."""
     unknown_grant_cost: int = 0
     """The part of `common_cost` that stands for grants of unknown cost. If not 0, it rises with the store's limit."""
+    latest_rows: tuple[int, int] = (-1, 0)
+    """The coordinator's period of the latest charge of keys, and the first row of `KeyCharges` in that period."""
+    retained_rows: tuple[int, int] = (0, 0)
+    """The coordinator's period at the last renewal, and how many rows of `KeyCharges` stay until it has ended."""
 
 
 class Accountant:
@@ -59,13 +65,15 @@ class Accountant:
     def __init__(self, config: PrivacyConfig, saved: Records, unsaved: Records) -> None:
         self.own_budget = convert_to_own_budget(config)
         self._own_limit = self.own_budget.period_limit
-        self._period_s = math.inf if config.renew_every_days is None else config.renew_every_days * DAY_S
+        self._own_period_s = math.inf if config.renew_every_days is None else config.renew_every_days * DAY_S
         self._unsaved = unsaved
         self.min_cost = compute_min_cost(self._own_limit)
         self.keys = KeyCharges(saved, unsaved)
         self._account = account = saved.decode_section(Section.ACCOUNT, _Account) or _Account(is_filtered=True)
         if not account.is_filtered:
             raise ProtocolError("the account record has the layout of state format 3")
+        if account.latest_rows[0] < 0:  # Release 0.4.0 did not date its rows.
+            account.latest_rows = (self.ledger_period_index, 0)
         if 0 < account.unknown_grant_cost < self._own_limit:  # The other copy may have had this limit too.
             added_cost, account.unknown_grant_cost = self._own_limit - account.unknown_grant_cost, self._own_limit
             self._charge_common_cost(added_cost)
@@ -96,7 +104,7 @@ class Accountant:
     @property
     def is_overdrawn(self) -> bool:
         """True if a foreign grant or a lower limit has left the latest increment without budget."""
-        return self._account.max_sealed_cost + self._unknown_cost > self.period_limit
+        return self._carried_cost + self._account.max_sealed_cost + self._unknown_cost > self.period_limit
 
     @property
     def ledger_period_index(self) -> int:
@@ -113,6 +121,11 @@ class Accountant:
     @property
     def error(self) -> str | None:
         return UNKNOWN_CHARGES_ERROR if self._account.has_unknown_charges else None
+
+    @property
+    def _period_s(self) -> float:
+        renewal_ms = 0 if self._account.ledger is None else self._account.ledger.renewal_ms
+        return math.inf if renewal_ms is None else max(self._own_period_s, renewal_ms / 1000)
 
     @property
     def _carried_cost(self) -> int:
@@ -147,6 +160,10 @@ class Accountant:
         if account.period_start_s == math.inf:
             account.period_start_s = proven_s
             self._save_account()
+        retained_index, retained_count = account.retained_rows
+        if retained_count and self.ledger_period_index > retained_index:
+            self._delete_key_rows(retained_count)
+            self._save_account()
         charged_index = account.ledger_period_index  # A restore can lower the ledger's.
         is_ledger_period_open = charged_index is not None and self.ledger_period_index <= charged_index
         if proven_s >= account.period_start_s + self._period_s and not is_ledger_period_open:
@@ -154,7 +171,9 @@ class Accountant:
             account.has_unknown_charges, account.unknown_grant_cost = False, 0
             account.period_cost = account.common_cost = account.keyless_cost = account.max_key_cost = 0
             account.period_start_s, account.ledger_period_index = proven_s, None
-            self.keys.clear_charges()
+            latest_index, first_row = account.latest_rows
+            self._delete_key_rows(first_row if self.ledger_period_index <= latest_index else self.keys.row_count)
+            account.retained_rows = (latest_index, self.keys.row_count)
             self._save_account()
 
     def restart_period(self) -> None:
@@ -168,13 +187,15 @@ class Accountant:
             raise ValueError(f"cost {cost} is outside the range from {self.min_cost} to {budget_left} nanoepsilon")
         account = self._account
         charged_hashes = {key_hash for key_hash in key_hashes if key_hash is not None}
+        if account.latest_rows[0] < self.ledger_period_index:
+            account.latest_rows = (self.ledger_period_index, self.keys.row_count)
         self.keys.charge_keys(charged_hashes, cost)
         max_cost = max(map(self.keys.get_cost, charged_hashes), default=0)
         account.max_key_cost = max(account.max_key_cost, max_cost)
         if None in key_hashes:
             account.keyless_cost += cost
             max_cost = max(max_cost, account.keyless_cost)
-        account.max_sealed_cost = self.common_cost + max_cost
+        account.max_sealed_cost = account.common_cost + max_cost
         account.lifetime_cost += cost
         self._record_charge()
 
@@ -186,9 +207,7 @@ class Accountant:
         account = self._account
         account.period_start_s, account.ledger_period_index = math.inf, None
         account.lifetime_cost += cost or 0
-        if (
-            cost is not None and self._period_s < math.inf
-        ):  # What exceeds this period's limit was spent in earlier ones.
+        if cost is not None and self._period_s < math.inf:  # What exceeds the limit was spent in earlier periods.
             closed_cost = account.closed_cost + max(0, account.period_cost + cost - self._own_limit)
             account.closed_cost = max(account.closed_cost, min(closed_cost, self._own_limit * self.ledger_period_index))
         if cost is None:
@@ -206,6 +225,12 @@ class Accountant:
                 account.period_start_s, account.ledger_period_index = math.inf, ledger.period_index
             account.ledger = ledger
             self._save_account()
+
+    def _delete_key_rows(self, row_count: int) -> None:
+        account = self._account
+        self.keys.delete_rows(row_count)
+        latest_index, first_row = account.latest_rows
+        account.latest_rows, account.retained_rows = (latest_index, max(0, first_row - row_count)), (0, 0)
 
     def _charge_common_cost(self, cost: int) -> None:
         self._account.common_cost += cost

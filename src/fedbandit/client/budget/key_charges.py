@@ -3,7 +3,7 @@
 Invariant: `get_cost` is at least the sum of the key's charges. Keys with equal hashes share one account, which can only
 exclude a customer.
 
-Memory is 12 bytes per charged key, and the disk holds 4 bytes per charge.
+Memory is 12 bytes per charged key. It and the disk hold 4 bytes per charge.
 """
 
 import bisect
@@ -19,6 +19,9 @@ from fedbandit.client.storage.records import Records, Section, Table
 MAX_CHARGE_COUNT = 4_000_000
 _HASH_DTYPE = np.dtype("<u4")
 _SECRET_BYTES = 32
+
+_Columns = tuple[memoryview, memoryview]
+"""The hashes in ascending order and their costs, as memory views, which index faster than arrays."""
 
 
 class _Charge(msgspec.Struct, frozen=True, array_like=True):
@@ -36,9 +39,14 @@ class KeyCharges:
         secret = saved.decode_section(Section.KEY_SECRET, bytes) or secrets.token_bytes(_SECRET_BYTES)
         unsaved.put_section(Section.KEY_SECRET, secret)
         self._hasher = hashlib.blake2s(key=secret, digest_size=_HASH_DTYPE.itemsize)
-        self._row_count = 0
-        self.clear_charges()
-        self._merge_charges(list(saved.decode_rows(Table.KEY_CHARGES, _Charge)))
+        self._rows: list[_Charge]
+        self._columns: _Columns
+        self._charge_count: int
+        self._set_rows(list(saved.decode_rows(Table.KEY_CHARGES, _Charge)))
+
+    @property
+    def row_count(self) -> int:
+        return len(self._rows)
 
     @property
     def key_count(self) -> int:
@@ -61,30 +69,40 @@ class KeyCharges:
     def charge_keys(self, key_hashes: Collection[int], cost: int) -> None:
         if key_hashes:
             charge = _Charge(cost, np.array(sorted(key_hashes), _HASH_DTYPE).tobytes())
-            self._unsaved.put_row(Table.KEY_CHARGES, self._row_count, charge)
-            self._merge_charges([charge])
+            self._unsaved.put_row(Table.KEY_CHARGES, len(self._rows), charge)
+            self._columns = _merge_charges(self._columns, [charge])
+            self._rows.append(charge)
+            self._charge_count += len(key_hashes)
 
-    def clear_charges(self) -> None:
-        for row_id in range(self._row_count):
-            self._unsaved.delete_row(Table.KEY_CHARGES, row_id)
-        self._row_count = self._charge_count = 0
-        self._columns = np.empty(0, np.uint32).data, np.empty(0, np.int64).data
-        """The hashes in ascending order and their costs, as memory views, which index faster than arrays."""
-
-    def _merge_charges(self, charges: Sequence[_Charge]) -> None:
-        if not charges:
+    def delete_rows(self, row_count: int) -> None:
+        """Forget the charges of the oldest `row_count` increments."""
+        if not row_count:
             return
-        added = [np.frombuffer(charge.key_hashes, _HASH_DTYPE) for charge in charges]
-        counts = [len(key_hashes) for key_hashes in added]
-        added_hashes, positions = np.unique(np.concatenate(added), return_inverse=True)
-        added_costs = np.zeros(len(added_hashes), np.int64)
-        np.add.at(added_costs, positions, np.repeat([charge.cost for charge in charges], counts))
-        key_hashes, costs = map(np.asarray, self._columns)
-        indexes = np.searchsorted(key_hashes, added_hashes)
-        is_new = indexes == np.searchsorted(key_hashes, added_hashes, side="right")
-        key_hashes = np.insert(key_hashes, indexes[is_new], added_hashes[is_new])
-        costs = np.insert(costs, indexes[is_new], 0)
-        costs[np.searchsorted(key_hashes, added_hashes)] += added_costs
-        self._columns = key_hashes.data, costs.data
-        self._row_count += len(charges)
-        self._charge_count += sum(counts)
+        kept_rows = self._rows[row_count:]
+        for row_id, charge in enumerate(kept_rows):
+            self._unsaved.put_row(Table.KEY_CHARGES, row_id, charge)
+        for row_id in range(len(kept_rows), len(self._rows)):
+            self._unsaved.delete_row(Table.KEY_CHARGES, row_id)
+        self._set_rows(kept_rows)
+
+    def _set_rows(self, rows: list[_Charge]) -> None:
+        self._columns = _merge_charges((np.empty(0, np.uint32).data, np.empty(0, np.int64).data), rows)
+        self._rows = rows
+        self._charge_count = sum(len(charge.key_hashes) for charge in rows) // _HASH_DTYPE.itemsize
+
+
+def _merge_charges(columns: _Columns, charges: Sequence[_Charge]) -> _Columns:
+    if not charges:
+        return columns
+    added = [np.frombuffer(charge.key_hashes, _HASH_DTYPE) for charge in charges]
+    counts = [len(key_hashes) for key_hashes in added]
+    added_hashes, positions = np.unique(np.concatenate(added), return_inverse=True)
+    added_costs = np.zeros(len(added_hashes), np.int64)
+    np.add.at(added_costs, positions, np.repeat([charge.cost for charge in charges], counts))
+    key_hashes, costs = map(np.asarray, columns)
+    indexes = np.searchsorted(key_hashes, added_hashes)
+    is_new = indexes == np.searchsorted(key_hashes, added_hashes, side="right")
+    key_hashes = np.insert(key_hashes, indexes[is_new], added_hashes[is_new])
+    costs = np.insert(costs, indexes[is_new], 0)
+    costs[np.searchsorted(key_hashes, added_hashes)] += added_costs
+    return key_hashes.data, costs.data

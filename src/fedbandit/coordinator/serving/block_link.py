@@ -90,7 +90,9 @@ def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: 
     """Yield None for a declined request. `models` includes the block's new ones."""
     views = {index: _insert_model(shared, models) for index, shared in block.views.items()}
     for request, values in zip(requests, REPLY_RECORD.iter_unpack(block.replies), strict=True):
-        sequence, digest, *counts, next_grant_ms, increment_count, max_count, epoch, position, view_index = values
+        sequence, digest, *counts, grant_ms, increment_count, max_count, renewal_ms, epoch, position, view_index = (
+            values
+        )
         if view_index == DECLINED:
             yield None
             continue
@@ -99,11 +101,12 @@ def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: 
             sequence,
             digest if sequence else b"",
             *counts,
-            next_grant_ms / 1000,  # type: ignore[call-arg]
+            grant_ms / 1000,  # type: ignore[call-arg]
             increment_count,
             max_count,
             earlier_grant,
             0 if earlier_grant is None else block.sequence_bound,
+            renewal_ms or None,
         )
         if request.known is None:
             yield Response(200, encode_message(messages.Grant(sequence, digest, block.version, ledger)))

@@ -30,6 +30,7 @@ LEDGER_FIELDS = {
     "next_grant_ms": "q",
     "period_increment_count": "q",
     "max_increment_count": "q",
+    "renewal_ms": "q",
     "merged_epoch": "q",
     "merged_position": "q",
 }

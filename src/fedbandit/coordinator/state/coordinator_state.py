@@ -504,6 +504,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             account.max_increment_count,
             None if account.recovery is None else account.recovery.highest_grant,
             0 if account.recovery is None else self.compute_sequence_bound(),
+            account.renewal_ms,
         )
 
     def compute_sequence_bound(self) -> int:
