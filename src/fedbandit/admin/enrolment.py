@@ -12,7 +12,14 @@ from fedbandit.coordinator.operator_changes.changes import Enrolment
 from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.privacy.budget import convert_to_nanoepsilon, convert_to_renewal_ms
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.files import limit_file_name, link_file, write_atomically, write_private_file
+from fedbandit.protocol.files import (
+    create_directory_durably,
+    limit_file_name,
+    link_file,
+    sync_paths,
+    write_atomically,
+    write_private_file,
+)
 from fedbandit.protocol.limits import Seconds
 from fedbandit.protocol.store_config import (
     OFFERS_FILE_NAME,
@@ -71,9 +78,14 @@ def get_store_config_path(stores_directory: Path, store_id: str) -> Path:
     return stores_directory / limit_file_name("%2E" + name[1:] if name.startswith(".") else name) / STORE_FILE_NAME
 
 
-def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *, is_durable: bool = False) -> None:
-    """Encoding TOML is slow, so what stores share is encoded once. Without `is_durable`, a crash can empty a file."""
-    write_file = write_atomically if is_durable else write_private_file
+def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *, is_atomic: bool = False) -> None:
+    """All files are on disk when it returns. Without `is_atomic`, a power loss before then can empty a file.
+
+    Encoding TOML is slow, so what stores share is encoded once.
+    """
+    write_file = write_atomically if is_atomic else write_private_file
+    create_directory_durably(stores_directory)
+    written_paths = [stores_directory]
     shared_texts: dict[StoreConfig, bytes] = {}
     offers_paths: dict[int, Path] = {}
     for config in list(configs):  # The list keeps each catalogue alive, so that its `id` stays unique.
@@ -83,13 +95,16 @@ def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *,
             del fields["store_id"], fields["token"]
             shared_texts[shared] = msgspec.toml.encode(fields)
         path = get_store_config_path(stores_directory, config.store_id)
-        path.parent.mkdir(parents=True, exist_ok=True)
+        path.parent.mkdir(exist_ok=True)
         offers_path = path.with_name(OFFERS_FILE_NAME)
         if not _link_offers_file(offers_paths.get(id(config.catalogue)), offers_path):
             write_file(offers_path, encode_offers_file(config.catalogue))
             offers_paths[id(config.catalogue)] = offers_path
+            written_paths.append(offers_path)
         identity = msgspec.toml.encode({"store_id": config.store_id, "token": config.token})
         write_file(path, identity + shared_texts[shared])
+        written_paths += [path, path.parent]
+    sync_paths(written_paths, stores_directory)
 
 
 def _link_offers_file(source: Path | None, path: Path) -> bool:

@@ -17,7 +17,7 @@ from fedbandit.coordinator.operator_changes.changes import SetGateway
 from fedbandit.coordinator.state.gateways import ADDRESSES_PATH, Addresses, Gateway
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import create_directory_durably, sync_directory, write_atomically
 from fedbandit.replication.configuration import SUPPORTED_MEMBER_COUNTS, Name, choose_listen_address
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.deployment import PORTS_PER_REPLICA, find_free_ports
@@ -77,7 +77,7 @@ def write_gateway(
         for replica_path, replica in updated.items():
             if replica != replicas[replica_path]:
                 write_atomically(replica_path, msgspec.toml.encode(replica))
-        path.parent.mkdir(parents=True, exist_ok=True)
+        create_directory_durably(path.parent)
         write_atomically(path, msgspec.toml.encode(config))
         authority.issue_gateway_certificate(path)
         update_replica_addresses(directory)
@@ -110,6 +110,7 @@ def delete_gateway(directory: DeploymentDirectory, name: str) -> None:
     with lock_directory(directory.path):
         if (path := get_gateway_path(directory, name).parent).exists():
             shutil.rmtree(path)
+            sync_directory(path.parent)
 
 
 def assign_gateway_ports(replicas: Sequence[ReplicaConfig], first_port: int | None = None) -> list[ReplicaConfig]:

@@ -14,7 +14,7 @@ from fedbandit.admin.gateways import assign_gateway_ports, update_replica_addres
 from fedbandit.admin.health import probe_replicas
 from fedbandit.client.agent.api import is_loopback_host
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import create_directory_durably, sync_directory, write_atomically
 from fedbandit.replication.configuration import ALL_INTERFACES, Member, choose_listen_address
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.growth import prepare_founder
@@ -85,6 +85,7 @@ def cancel_growth(directory: DeploymentDirectory, client: AdminClient) -> Path:
         directory.update_admin_config(replica_urls=(config.url,))
         for added_path, _ in reversed(added):
             shutil.rmtree(added_path.parent)
+        sync_directory(directory.path)
         update_replica_addresses(directory)
     return path
 
@@ -176,7 +177,7 @@ def _write_configs(directory: DeploymentDirectory, configs: Configs, new_paths: 
     if any(config.gateway_port for config in configs.values()):
         configs = dict(zip(configs, assign_gateway_ports(list(configs.values())), strict=True))
     for path, config in configs.items():
-        path.parent.mkdir(exist_ok=True)
+        create_directory_durably(path.parent)
         write_atomically(path, msgspec.toml.encode(config))
         if path in new_paths:
             authority.issue_certificates(path)

@@ -354,7 +354,7 @@ def _write_configs(
             report.differing_budgets[store_id] = written
     session.tokens.mark_as_written(config.token for config in (*plain_configs, *edited_configs))
     write_store_files(session.stores_directory, plain_configs)
-    write_store_files(session.stores_directory, edited_configs, is_durable=True)
+    write_store_files(session.stores_directory, edited_configs, is_atomic=True)
     for privacy, pairs in tokens_by_privacy.items():  # Earlier, a crash would make the old values look edited.
         session.tokens.add_tokens(pairs, privacy)
     return report

@@ -10,6 +10,7 @@ import click
 import msgspec
 
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.files import sync_paths
 
 _JSON_STREAM_KEY = f"{__name__}.json_stream"
 
@@ -48,6 +49,8 @@ def write_json(path: Path | None, result: object, *, is_private: bool = False) -
         path.touch(0o600)
         path.chmod(0o600)
     path.write_bytes(data + b"\n")
+    if path.is_file():  # Not a pipe or a terminal.
+        sync_paths([path, path.resolve().parent], path.parent)
 
 
 def print_table(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

@@ -1,10 +1,15 @@
 """File operations that survive power loss, and one that trades that for speed."""
 
+import ctypes
 import hashlib
 import os
+import sys
+from collections.abc import Collection
 from pathlib import Path
 
 MAX_FILE_NAME_BYTES = 255
+MAX_SYNCED_PATH_COUNT = 500
+"""For more, syncing the whole file system is faster."""
 
 
 def sync_directory(directory: Path) -> None:
@@ -18,6 +23,28 @@ def sync_directory(directory: Path) -> None:
 def sync_file(path: Path) -> None:
     with path.open("rb") as file:
         os.fsync(file.fileno())
+
+
+def sync_paths(paths: Collection[Path], directory: Path) -> None:
+    """Sync files and directories, which are all on the file system of `directory`."""
+    is_bulk = len(paths) > MAX_SYNCED_PATH_COUNT and sys.platform == "linux"
+    for path in [directory] if is_bulk else paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            if not is_bulk:
+                os.fsync(descriptor)
+            elif ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
+        finally:
+            os.close(descriptor)
+
+
+def create_directory_durably(directory: Path, mode: int = 0o777) -> None:
+    """Also create its missing parents. It may exist."""
+    if not directory.parent.is_dir():
+        create_directory_durably(directory.parent)
+    directory.mkdir(mode, exist_ok=True)
+    sync_directory(directory.parent)
 
 
 def write_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.protocol.errors import StorageError
-from fedbandit.protocol.files import remove_durably, sync_directory, write_atomically
+from fedbandit.protocol.files import create_directory_durably, remove_durably, sync_directory, write_atomically
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
 from fedbandit.replication.etcd.versions import EtcdVersion
 
@@ -59,7 +59,8 @@ class DataDirectory:
     @contextmanager
     def lock(self) -> Iterator[None]:
         """Create the directory if it is missing, exclude other processes, and finish an interrupted replacement."""
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not self.path.is_dir():
+            create_directory_durably(self.path, 0o700)
         descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         try:
             try:
@@ -212,6 +213,7 @@ class DataDirectory:
                 path.rename(self.path / path.name)
             sync_directory(self.path)
             self._installing_directory.rmdir()
+            sync_directory(self.path)
 
 
 def _read_verified(path: Path) -> bytes | None:

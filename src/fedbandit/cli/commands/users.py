@@ -15,7 +15,7 @@ from fedbandit.coordinator.console.paths import SIGN_IN
 from fedbandit.coordinator.operator_changes.changes import AddUser, RemoveUser
 from fedbandit.coordinator.users.records import Role
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.files import limit_file_name, write_atomically
+from fedbandit.protocol.files import create_directory_durably, limit_file_name, write_atomically
 from fedbandit.server.http import generate_token, hash_token
 
 USERS_DIRECTORY_NAME = "users"
@@ -48,7 +48,7 @@ def add_user(name: str, role: Role, output_path: Path | None, session: AdminSess
     """Add a user, and print the token. The cluster keeps only its hash."""
     if output_path is None:
         directory = session.config_path.parent / USERS_DIRECTORY_NAME
-        directory.mkdir(mode=0o700, exist_ok=True)
+        create_directory_durably(directory, 0o700)
         output_path = directory / limit_file_name(quote(name, safe="@"), ".toml")
     elif output_path.exists() or not output_path.parent.is_dir():
         raise InputError(f"--output {output_path} must be a new file in an existing directory")
