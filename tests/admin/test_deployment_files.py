@@ -72,7 +72,7 @@ def test_interrupted_replicas_add_is_repeatable(stopped_chain, name):
     configs = stopped_chain.cluster.configs
     assert [len(config.replication.members) for config in configs] == [5] * 5
     assert stopped_chain.admin.config.replica_urls == tuple(config.url for config in configs)
-    assert len(list(stopped_chain.directory.glob("replica-*/*.key"))) == 10
+    assert len(list(stopped_chain.directory.glob("replica-*/*.key"))) == 15
 
 
 def test_repeated_token_rotation_changes_only_the_token(chain):

@@ -51,6 +51,16 @@ def test_each_role_makes_exactly_its_changes(coordinator):
     assert list_permitted("admin") == set(get_args(changes.Change))
 
 
+@pytest.mark.parametrize(("removed_name", "active_name"), [("Zoë", "zoë"), ("Zoë", "Zoe\u0308"), ("STRASSE", "straße")])
+def test_removal_under_another_spelling_names_the_active_user(coordinator, removed_name, active_name):
+    add_user(coordinator, removed_name, "viewer")
+    submit_change(coordinator, changes.RemoveUser(removed_name))
+    add_user(coordinator, active_name, "editor")
+    with pytest.raises(InputError, match=f"{active_name!r} is active"):
+        submit_change(coordinator, changes.RemoveUser(removed_name))
+    assert submit_change(coordinator, changes.RemoveUser(active_name)).retired_count == 1
+
+
 def test_change_that_is_logged_after_the_removal_of_its_user_has_no_effect(coordinator):
     submit_change(coordinator, changes.RemoveUser("eda"), "ada")
     coordinator.apply(command := ApplyChange("late", hash_token("eda"), PAUSE))

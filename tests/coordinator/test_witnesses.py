@@ -9,15 +9,21 @@ from fedbandit import StoreClient
 from fedbandit.admin import recovery
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment import CHANGES_FILE_NAME
+from fedbandit.admin.health import probe_replicas
 from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.coordinator.admin.backup_file import decode_backup
+from fedbandit.coordinator.admin.schema import BACKUP_PATH
 from fedbandit.coordinator.operator_changes.changes import UpdateOffers
-from fedbandit.coordinator.serving.witnesses import build_witness, derive_witness_key, find_rollback
+from fedbandit.coordinator.serving.witnesses import build_witness, derive_witness_key, find_rollback, sign_witness
+from fedbandit.coordinator.state.commands import ReportRollback
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
+from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
 from fedbandit.protocol.view import KnownSections, ViewVersion
 from fedbandit.server.local_cluster import LocalCluster
 from tests.client.harness import FixedPlanner
+from tests.console.harness import submit_change
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
 from tests.coordinator.live import ReplicaClient, create_test_deployment
 from tests.waiting import wait_until
@@ -81,6 +87,33 @@ def test_faulty_stores_cannot_stop_the_cluster(tmp_path):
         for store_id, claim in zip(deployment.store_configs, claims, strict=True):
             known = KnownSections(witness=replace(client.download(store_id).view.witness, **claim))
             assert isinstance(client.download(store_id, known), ViewReply)
+
+
+@pytest.mark.parametrize("has_shared_key", [True, False])
+def test_holder_of_a_backup_cannot_stop_the_cluster(tmp_path, has_shared_key):
+    """A deployment from 0.4.0 lacks the key until its certificates are renewed. A store's token is needed then."""
+    deployment = create_test_deployment(tmp_path, store_count=1)
+    if not has_shared_key:
+        deployment.replica_config_paths[0].with_name("shared.key").unlink()
+    client, admin = ReplicaClient(deployment), AdminClient(deployment.admin_config)
+    with LocalCluster(deployment.replica_config_paths):
+        key = derive_witness_key(decode_backup(admin.send_request(BACKUP_PATH), tmp_path)[0])
+        known = KnownSections(witness=sign_witness(key, "store-0", ViewVersion(1, 10**9), 0, 0))
+        with client.connect() as connection:
+            body = encode_message(ViewRequest("store-0", known))
+            connection.request("POST", VIEW_PATH, body, {"Authorization": "Bearer removed"})
+            assert connection.getresponse().status == 401
+        assert isinstance(client.download("store-0", known if has_shared_key else None), ViewReply)
+        assert probe_replicas(admin)[0].status.lacks_shared_key != has_shared_key
+
+
+def test_replica_that_knows_of_its_rollback_confirms_no_change():
+    coordinator = InMemoryCoordinator()
+    coordinator.apply(ReportRollback(1, "a store has seen change 9"))
+    with pytest.raises(InputError, match=r"nothing was changed.*force-start"):
+        submit_change(coordinator, UpdateOffers(("tea",), is_paused=True))
+    coordinator.restore_backup(coordinator.create_backup())
+    assert submit_change(coordinator, UpdateOffers(("tea",), is_paused=True)).updated_count == 1
 
 
 def test_single_replica_on_an_old_copy_of_its_whole_disk_stops_until_a_forced_start(tmp_path):

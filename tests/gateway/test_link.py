@@ -4,6 +4,7 @@ import contextlib
 import random
 import socket
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import psutil
@@ -11,8 +12,9 @@ import pytest
 
 from fedbandit.admin.client import AdminClient
 from fedbandit.coordinator.admin.schema import CHANGES_PATH, ChangeRequest
-from fedbandit.coordinator.operator_changes.changes import UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import SetGateway, UpdateOffers
 from fedbandit.coordinator.serving.store_api import StoreRequest
+from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import PREVIOUS_PATH_PREFIX, RESERVE_PATH, UPLOAD_PATH, UploadReply, ViewReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
@@ -71,7 +73,7 @@ def open_link(system, *, is_granted=True):
     with context.wrap_socket(plain, server_hostname=address.host) as connection:
         link = Link(connection)
         if is_granted:
-            link.send_messages(Hello(LINK_FORMAT, config.token, "1.0", 0))
+            link.send_messages(Hello(LINK_FORMAT, config.token, "1.0", 0, relays_tokens=True))
             link.read_until(lambda grant: grant.window)
         yield link
 
@@ -133,6 +135,35 @@ def test_link_without_a_grant_is_refused(system, messages, expected_text):
         assert expected_text in link.read_refusal()
 
 
+def test_hash_of_a_token_from_a_backup_is_no_credential(system):
+    token, body = system[0].store_configs["store-1"].token, encode_message(["store-1", []])
+    with open_link(system) as link:
+        link.send_messages(RelayedRequest("/v4/view", hash_token(token), body))
+        assert link.read_response().status == 401
+        link.send_messages(RelayedRequest("/v4/view", hash_token(token), body, token=token))
+        assert link.read_response().status == 200
+    with open_link(system, is_granted=False) as link:
+        link.send_messages(Hello(LINK_FORMAT, system[1].configs[0].token, "0.4.0", 0))
+        assert link.read_until(lambda _: True).window is None
+
+
+def test_no_response_follows_from_a_state_that_has_revoked_the_gateway(tmp_path):
+    deployment = create_test_deployment(tmp_path, store_count=1)
+    token, admin = deployment.store_configs["store-0"].token, AdminClient(deployment.admin_config)
+    download = RelayedRequest("/v4/view", hash_token(token), encode_message(["store-0", []]), token=token)
+    with LocalCluster(deployment.replica_config_paths), run_gateways(deployment) as gateways:
+        config = gateways.configs[0]
+        for _ in range(5):
+            admin.submit_change(SetGateway(config.name, Gateway(config.url, hash_token(config.token))))
+            change_count = admin.get_position().number
+            with open_link((deployment, gateways)) as link, ThreadPoolExecutor() as executor:
+                executor.submit(admin.submit_change, SetGateway(config.name, None))
+                link.send_messages(download)
+                while isinstance(reply := link.read_until(lambda x: isinstance(x, tuple) or not x.window), tuple):
+                    assert decode_message(reply[1].body, ViewReply).view.witness.change_count == change_count
+                    link.send_messages(download)
+
+
 def test_large_frame_is_refused_at_its_header(system):
     with open_link(system) as link:
         link.connection.sendall((MAX_FRAME_BYTES + 1).to_bytes(4))
@@ -164,9 +195,11 @@ def test_invalid_groups_end_their_holds(system):
 
 
 def test_mutated_frames_get_a_response_or_a_refusal(system):
-    random_source, token_hash = random.Random(0), hash_token(system[0].store_configs["store-3"].token)
+    random_source, token = random.Random(0), system[0].store_configs["store-3"].token
     query = HoldQuery(Revision(1, 0, 0), [encode_message([["segment-0", False], [b"tag", b"", 2], 0])], False)
-    download = RelayedRequest("/v4/view", token_hash, encode_message(["store-3", [b"", b"", 2], "1.0", [1, 1, 1]]))
+    download = RelayedRequest(
+        "/v4/view", hash_token(token), encode_message(["store-3", [b"", b"", 2], "1.0", [1, 1, 1]]), token=token
+    )
     for message in [query, download] * 25:
         frame = bytearray(encode_message([(1, message)]))
         frame[random_source.randrange(1, len(frame))] = random_source.randrange(256)

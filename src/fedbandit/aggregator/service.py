@@ -23,7 +23,7 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import Log
 from fedbandit.server.config import ReplicaConfig
-from fedbandit.server.core_link import LOCAL_CORE_LINK_NAME
+from fedbandit.server.core_link import LOCAL_CORE_LINK_NAME, GatewayPolicy
 from fedbandit.server.http import HttpRequest, RequestParser, Respond, Response
 from fedbandit.server.routes import Route, Routes
 
@@ -55,6 +55,9 @@ class Aggregator:
     @property
     def is_ready(self) -> bool:
         return self.group_commit.is_available
+
+    def build_gateway_policy(self) -> GatewayPolicy:
+        return GatewayPolicy()
 
     def is_authorized(self, token_hash: bytes) -> bool:
         return token_hash == self._machine.credentials.token_hash

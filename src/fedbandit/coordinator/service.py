@@ -39,7 +39,7 @@ from fedbandit.coordinator.serving.store_api import (
     answer_request,
     check_request,
 )
-from fedbandit.coordinator.serving.witnesses import derive_witness_key, describe_rollback, find_rollback
+from fedbandit.coordinator.serving.witnesses import describe_rollback, find_rollback, load_witness_key
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.commands import ApplyChange, ContactUpdate, Merge, ReportRollback
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
@@ -52,6 +52,7 @@ from fedbandit.protocol.messages import PENDING_HOLD_S
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.core_link import GatewayPolicy
 from fedbandit.server.gateway.messages import LinkCheck
 from fedbandit.server.hold_messages import HoldQuery
 from fedbandit.server.http import HELD_RESPONSE, Respond, Response, encode_refusal
@@ -81,7 +82,7 @@ class Coordinator:
         self._status_reporter = StatusReporter(config)
         self._settings_mirror = SettingsMirror(group_commit, config)
         self._machine = group_commit.replicated.machine
-        self._witness_key = derive_witness_key(config.replication.cluster_id)
+        self._witness_key, self._has_secret_key = load_witness_key(config)
         self._held_uploads = HeldUploads(group_commit, clock.to_real_s(PENDING_HOLD_S))
         self._gateway_links = GatewayLinkTable(self.response_counts)
         self._hold_reporter = HoldReporter(
@@ -117,7 +118,12 @@ class Coordinator:
         status = replace(status, detail=describe_rollback(self.state) or status.detail)
         status = replace(status, gateways=self._gateway_links.describe_gateways(self.state.gateways))
         is_replaying = self.config.aggregator is not None and self.state.is_replaying_batches
+        status = replace(status, lacks_shared_key=not self._has_secret_key)
         return replace(status, settings_error=self._settings_mirror.error, is_replaying_batches=is_replaying)
+
+    def build_gateway_policy(self) -> GatewayPolicy:
+        token_hashes = frozenset([gateway.token_hash for gateway in self.state.gateways.values()])
+        return GatewayPolicy(token_hashes, requires_tokens=self.state.cluster_version >= 6)
 
     def is_authorized(self, token_hash: bytes) -> bool:
         return token_hash == self.state.admin_token_hash
@@ -192,6 +198,10 @@ class Coordinator:
 
     def _find_rollback(self, request: StoreRequest) -> str | None:
         if request.known is None:
+            return None
+        if not (
+            self._has_secret_key or authenticate_settings(self._machine.state, request.store_id, request.token_hash)
+        ):
             return None
         for store_id, witness in ((request.store_id, request.known.witness), ("", request.known.notice_witness)):
             if witness and (evidence := find_rollback(self._machine.state, store_id, witness, self._witness_key)):

@@ -4,6 +4,7 @@ A server certificate authenticates a replica to stores. A peer certificate also 
 admits it to the log. A rotated authority is also signed by its predecessor, so that stores need no new file at once.
 """
 
+import hmac
 import ipaddress
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -50,6 +51,10 @@ class Credential:
     @property
     def certificate_pem(self) -> bytes:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
+
+    def derive_key(self, purpose: bytes) -> bytes:
+        """Return a secret that reveals neither the private key nor the secret of another `purpose`."""
+        return hmac.digest(str(self.private_key.private_numbers().private_value).encode(), purpose, "sha256")
 
     def save(self, certificate_path: Path, key_path: Path, chain: Iterable[x509.Certificate] = ()) -> None:
         """Write both as PEM, with `chain` after the certificate."""

@@ -68,6 +68,8 @@ class GroupCommit(Generic[MachineT]):
         self.replicated = ReplicatedState(machine)
         self.is_available = False
         """Whether the last round reached a quorum."""
+        self.confirmed_at_s = -math.inf
+        """The monotonic time at which the last such round began."""
         self.round_count = 0
         self.log_listeners: list[Callable[[Snapshot | Entry], None]] = []
         """Each is called with every item of the log, directly after it was applied."""
@@ -165,10 +167,10 @@ class GroupCommit(Generic[MachineT]):
         while True:
             await self._has_requests.wait()
             next_round_s = get_next_interval_start_s(ROUND_INTERVAL_S)
-            batch, callbacks = self._take_requests()
+            (batch, callbacks), start_s = self._take_requests(), time.monotonic()
             try:
                 is_confirmed = await (self._commit_batch(batch) if batch else self._read_quorum())
-                self.is_available = True
+                self.is_available, self.confirmed_at_s = True, start_s
             except TimeoutError:
                 is_confirmed = self.is_available = False
                 callbacks += self._take_requests()[1]

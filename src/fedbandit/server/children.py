@@ -17,16 +17,22 @@ from fedbandit.replication.processes import start_process
 from fedbandit.server.channel import Channel
 from fedbandit.server.json_logs import configure_json_logs
 
+_LENGTH_BYTES = 4
 _SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "NUMBA_NUM_THREADS": "1"}
 
 
 @contextlib.asynccontextmanager
 async def run_child(function_name: str, settings: object, channel: Channel) -> AsyncIterator[subprocess.Popen[bytes]]:
-    """Run `module:function` with the arguments `connection` and `settings`, and kill it when the context exits."""
+    """Run `module:function` with the arguments `connection` and `settings`, and kill it when the context exits.
+
+    `settings` precede the channel's frames on the socket, because every local user can read a command line.
+    """
+    encoded_settings = msgspec.json.encode(settings)
     parent_end, child_end = socket.socketpair()
     with child_end:
+        parent_end.sendall(len(encoded_settings).to_bytes(_LENGTH_BYTES) + encoded_settings)  # They fit in its buffer.
         process = start_process(
-            [sys.executable, "-P", "-m", __name__, function_name, msgspec.json.encode(settings).decode()],
+            [sys.executable, "-P", "-m", __name__, function_name],
             stdin=child_end,
             process_group=0,  # Ctrl-C reaches only the core.
             env=os.environ | _SINGLE_THREAD_ENVIRONMENT,
@@ -40,11 +46,13 @@ async def run_child(function_name: str, settings: object, channel: Channel) -> A
         await asyncio.to_thread(process.wait)
 
 
-def run_function(function_name: str, encoded_settings: str) -> None:
+def run_function(function_name: str) -> None:
     configure_json_logs()
     function = pkgutil.resolve_name(function_name)
+    connection = socket.socket(fileno=os.dup(sys.stdin.fileno()))
+    encoded_settings = connection.recv(int.from_bytes(connection.recv(_LENGTH_BYTES)), socket.MSG_WAITALL)
     settings = msgspec.json.decode(encoded_settings, type=inspect.get_annotations(function)["settings"])
-    uvloop.run(function(socket.socket(fileno=os.dup(sys.stdin.fileno())), settings))
+    uvloop.run(function(connection, settings))
 
 
 if __name__ == "__main__":

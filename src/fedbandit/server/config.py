@@ -83,6 +83,11 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         return self.replication.ca_path
 
     @property
+    def shared_key_path(self) -> Path:
+        """A secret of all replicas, which no download holds. Release 0.4.0 did not write it."""
+        return Path(self.key_path).with_name("shared.key")
+
+    @property
     def clock(self) -> Clock:
         return Clock(self.clock_scale, self.clock_origin_s)
 

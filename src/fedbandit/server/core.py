@@ -16,6 +16,7 @@ from fedbandit.replication.lifecycle import open_log
 from fedbandit.replication.log import Log
 from fedbandit.server import ingress
 from fedbandit.server.config import ReplicaConfig, load_replica_config
+from fedbandit.server.core_link import GatewayPolicy
 from fedbandit.server.free_memory import share_heap_between_threads, trim_heap_periodically
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import HttpRequest, Respond, Response
@@ -41,6 +42,9 @@ class Service(RouteContext, Protocol):
 
     @property
     def routes(self) -> Routes[Any]: ...
+
+    def build_gateway_policy(self) -> GatewayPolicy:
+        """The state is loaded."""
 
     def handle_request(self, request: Any, respond: Respond) -> None:
         """Call `respond` once, now or later, for a parsed request. `HELD_RESPONSE` may come before that."""
@@ -84,6 +88,7 @@ async def _run_replica(
     async with log_context as log, asyncio.TaskGroup() as tasks:
         service = await asyncio.to_thread(create_service, config, log)
         reduce_garbage_collection()
+        service.group_commit.log_listeners.append(lambda _: workers.set_gateway_policy(service.build_gateway_policy()))
         tasks.create_task(service.group_commit.run())
         tasks.create_task(service.run())
         tasks.create_task(_reload_gateway_port(config_path, workers))

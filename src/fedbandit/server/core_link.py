@@ -29,11 +29,21 @@ def divide_window(worker_count: int) -> Window:
     return Window(-(-MAX_CORE_QUEUE_LENGTH // worker_count), -(-MAX_FORWARDED_HOLD_COUNT // worker_count))
 
 
+class GatewayPolicy(msgspec.Struct, frozen=True):
+    """A worker receives a change before any response from the state that has it."""
+
+    token_hashes: frozenset[bytes] = frozenset()
+    """Of the registered gateways."""
+    requires_tokens: bool = False
+    """Whether a gateway must relay the stores' tokens instead of their hashes."""
+
+
 class Directive(msgspec.Struct, frozen=True):
     """From a supervisor to its workers, at their start and at each change."""
 
     gateway_port: int | None = None
     is_draining: bool = False
+    gateway_policy: GatewayPolicy = GatewayPolicy()
 
 
 class CoreLink(Protocol):

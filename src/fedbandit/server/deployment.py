@@ -13,7 +13,7 @@ from cryptography import x509
 
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.errors import ConfigurationError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import create_directory_durably, write_atomically
 from fedbandit.replication import certificates
 from fedbandit.replication.configuration import (
     DEFAULT_ELECTION_TIMEOUT_S,
@@ -67,7 +67,7 @@ def create_directory(directory: Path) -> Iterator[None]:
     did_exist = directory.exists()
     if did_exist and any(directory.iterdir()):
         raise ConfigurationError(f"{directory} is not empty")
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory_durably(directory)
     try:
         yield
     except BaseException:
@@ -86,7 +86,7 @@ def create_replicas(directory: Path, options: ClusterOptions, genesis_state: byt
     authority.save(directory / CA_CERTIFICATE_FILE_NAME, directory / CA_KEY_FILE_NAME)
     paths = [directory / config.name / REPLICA_FILE_NAME for config in configs]
     for path, config in zip(paths, configs, strict=True):
-        path.parent.mkdir()
+        create_directory_durably(path.parent)
         write_atomically(path, msgspec.toml.encode(config))
         resolved = load_replica_config(path)
         issue_certificates(authority, resolved, public_names=options.public_names)
@@ -101,7 +101,8 @@ def issue_certificates(
     chain: Sequence[x509.Certificate] = (),
     public_names: Sequence[str] = (),
 ) -> None:
-    """Write the replica's HTTPS and peer certificates, each followed by `chain`, to the paths in `config`."""
+    """Write the replica's HTTPS and peer certificates, each followed by `chain`, and the secret that all share."""
+    write_atomically(config.shared_key_path, authority.derive_key(b"fedbandit replicas"))
     server = certificates.issue_server_certificate(authority, config.name, [config.host, *public_names])
     server.save(Path(config.certificate_path), Path(config.key_path), chain)
     peer = certificates.issue_peer_certificate(authority, config.name, [config.host])

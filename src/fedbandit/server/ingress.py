@@ -29,6 +29,7 @@ from fedbandit.protocol.messages import HEARTBEAT_PREFERENCE, UPLOAD_PATH
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
 from fedbandit.server.core_link import LOCAL_CORE_LINK_NAME, CoreLink, Directive, LocalCoreLink
+from fedbandit.server.gateway.messages import RelayedRequest
 from fedbandit.server.gateway.relay import Relay
 from fedbandit.server.held_downloads import HeldDownloads
 from fedbandit.server.http import (
@@ -193,14 +194,15 @@ class Ingress:
         if body is None:
             _check_body_length(scope, MAX_REQUEST_BYTES)
         assert body is not None
-        token_hash = _hash_bearer_token(scope.headers.get("authorization", ""))
-        if not token_hash:
+        if not (token := _parse_bearer_token(scope.headers.get("authorization", ""))):
             raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the Authorization header has no bearer token"))
-        count = self._request_counts.get(token_hash, 0)
+        count = self._request_counts.get(token_hash := hash_token(token), 0)
         if count >= MAX_REQUESTS_PER_TOKEN:
             asyncio.get_running_loop().call_later(FLOOD_DELAY_S, self._refuse_request, protocol, _FLOOD_RESPONSE)
             return
         request, accepts_deflate = parser(token_hash, body), scope.headers.get("accept-encoding") == "deflate"
+        if type(request) is RelayedRequest:
+            request = replace(request, token=token)
         is_hold = getattr(request, "hold", None) is not None
         if is_hold and self._is_draining.is_set():
             self._refuse_request(protocol, _STOPPING_RESPONSE)
@@ -229,7 +231,7 @@ class Ingress:
     def _forward_unparsed(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
         _check_body_length(scope, MAX_AUTHORIZED_BODY_BYTES)
         authorization = scope.headers.get("authorization", "")
-        token_hash = _hash_bearer_token(authorization)
+        token_hash = hash_token(token) if (token := _parse_bearer_token(authorization)) else b""
         method = "GET" if scope.method == "HEAD" else scope.method  # The HTTP server omits the response's body.
         if not token_hash and method == "GET":  # A browser adds Basic credentials to forged requests too.
             token_hash = _hash_basic_password(authorization)
@@ -263,9 +265,9 @@ def _check_body_length(scope: Scope, max_bytes: int) -> None:
         raise RefusedError(Refusal(RefusalCode.TOO_LARGE, f"the body has {length} bytes, and the limit is {max_bytes}"))
 
 
-def _hash_bearer_token(authorization: str) -> bytes:
+def _parse_bearer_token(authorization: str) -> str:
     scheme, _, token = authorization.partition(" ")
-    return hash_token(token) if token and scheme.lower() == "bearer" else b""
+    return token if scheme.lower() == "bearer" else ""
 
 
 def _hash_basic_password(authorization: str) -> bytes:
@@ -281,6 +283,7 @@ async def run_worker(connection: socket.socket, settings: IngressSettings) -> No
     """Serve until the core closes `connection`, or the worker has drained."""
 
     def follow_directive(directive: Directive) -> None:
+        relay.set_policy(directive.gateway_policy)
         relay.set_port(directive.gateway_port if parsers and not directive.is_draining else None)
         if directive.is_draining:
             ingress.start_draining()

@@ -53,6 +53,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     """Of its cluster. It is 1 for a single replica that waits to grow, and 0 before version 0.4."""
     host: str | None = None
     """From its replica.toml. Null before version 0.4."""
+    lacks_shared_key: bool = False
+    """Whether a coordinator's replica signs the stores' witnesses with a key that backups reveal."""
 
 
 class StatusReporter:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.server.channel import PART_BYTES, Channel
 from fedbandit.server.children import run_child
-from fedbandit.server.core_link import Directive
+from fedbandit.server.core_link import Directive, GatewayPolicy
 from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.ingress import HEARTBEAT_INTERVAL_S, Heartbeat
 from fedbandit.server.shared_ranges import SharedRanges
@@ -39,6 +39,9 @@ class WorkerPool:
 
     def set_gateway_port(self, port: int | None) -> None:
         self._send_directive(replace(self._directive, gateway_port=port))
+
+    def set_gateway_policy(self, policy: GatewayPolicy) -> None:
+        self._send_directive(replace(self._directive, gateway_policy=policy))
 
     def start_draining(self) -> bool:
         """Return False if there is nothing to wait for, or if the workers are already draining."""

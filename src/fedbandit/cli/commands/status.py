@@ -66,6 +66,11 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     for replica in (report.status for report in reports):
         if replica is not None and replica.settings_error:
             click.echo(f"Warning: a restore can lose changes, because {replica.name} {replica.settings_error}")
+    if names := [report.status.name for report in reports if report.status and report.status.lacks_shared_key]:
+        click.echo(
+            f"Warning: without shared.key on {', '.join(names)}, a backup and one store's token can stop all stores. "
+            "Run `fedbandit certificates renew`, copy each replica's directory to its host, and restart it."
+        )
     if any(report.status.is_replaying_batches for report in reports if report.status and report.is_available):
         click.echo(
             "Warning: this epoch has not read the aggregator's batches yet, so masked uploads and resends wait. "

@@ -3,12 +3,14 @@
 Invariants:
 - The API takes only a token. A page takes a session too, and a form only a session with its CSRF token.
 - A credential is checked after a quorum read, so a removal applies at once. Without a quorum, a page is still shown
-  from the replica's last state, and no form changes anything.
+  from the replica's last state for `MAX_CREDENTIAL_AGE_S`, and no form changes anything.
+- After a restore, no credential is checked before the replicas' copies of the settings can have revoked it.
 """
 
 import asyncio
 import contextlib
 import hmac
+import time
 from collections.abc import Awaitable, Callable
 from urllib.parse import urlencode
 
@@ -19,6 +21,7 @@ from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie
 from fedbandit.coordinator.console.forms import CSRF_FIELD, Form, parse_form
 from fedbandit.coordinator.console.rendering import build_redirect, describe_visit, render_page
 from fedbandit.coordinator.reporting.dispatch import RouteHandler
+from fedbandit.coordinator.restore.readiness import has_merged_copies
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.users.access import Permission, check_permission, find_principal
 from fedbandit.coordinator.users.sessions import find_session_principal
@@ -31,6 +34,8 @@ from fedbandit.server.routes import Route
 PAGE_QUORUM_TIMEOUT_S = 3.0
 PROBE_QUORUM_TIMEOUT_S = 1.0
 MAX_PUBLIC_FORM_BYTES = 8_192
+MAX_CREDENTIAL_AGE_S = 30.0
+"""Since the last quorum. The admin token and the metrics token are exempt, because they serve to diagnose an outage."""
 
 FormHandler = Callable[[Coordinator, HttpRequest, Form], Awaitable[Response]]
 
@@ -52,6 +57,8 @@ def guard_api(handler: RouteHandler, permission: Permission, *, needs_quorum: bo
             is_admin_token = request.token_hash == coordinator.state.admin_token_hash
             if not (needs_quorum or is_admin_token or permission is Permission.METRICS):
                 await _confirm_state(coordinator, PROBE_QUORUM_TIMEOUT_S)  # A user may have just been added or removed.
+            if needs_quorum or not (is_admin_token or permission is Permission.METRICS):
+                _check_credentials_current(coordinator, request)
             check_permission(find_principal(coordinator.state, request.token_hash), permission)
             if request.body is None:
                 return Response(CONTINUE_STATUS)
@@ -70,6 +77,7 @@ def guard_page(handler: RouteHandler, permission: Permission) -> Route[Coordinat
                 return await handler(coordinator, request)
             await _confirm_state(coordinator, PAGE_QUORUM_TIMEOUT_S)
             request, has_session = _resolve_session(coordinator, request)
+            _check_credentials_current(coordinator, request)
             check_permission(find_principal(coordinator.state, request.token_hash), permission)
             if permission in (Permission.EDIT, Permission.ADMINISTER) and not has_session:
                 return _redirect_to_sign_in(request)
@@ -93,6 +101,7 @@ def guard_form(handler: FormHandler, permission: Permission) -> Route[Coordinato
             _check_state(coordinator)
             has_quorum = await _confirm_state(coordinator, PAGE_QUORUM_TIMEOUT_S if is_public else None)
             request, has_session = _resolve_session(coordinator, replace(request, token_hash=b""))
+            _check_copies_merged(coordinator, request)
             if is_public and (request.body is None or len(request.body) > MAX_PUBLIC_FORM_BYTES):
                 raise RefusedError(Refusal(RefusalCode.TOO_LARGE, f"the limit is {MAX_PUBLIC_FORM_BYTES} bytes"))
             if not is_public:
@@ -122,6 +131,25 @@ def _check_state(coordinator: Coordinator) -> None:
     if not coordinator.group_commit.has_state:
         name, detail = coordinator.config.name, coordinator.group_commit.log.get_status().detail
         raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, f"{name} has not loaded the chain's state: {detail}"))
+
+
+def _check_copies_merged(coordinator: Coordinator, request: HttpRequest) -> None:
+    """The restore itself has the last admin token, from changes.sqlite, so that one waits only for a majority."""
+    state = coordinator.state
+    if not has_merged_copies(state, waits_for_minority=request.token_hash != state.admin_token_hash):
+        message = "the restored cluster waits for the other replicas' settings.backup; start them"
+        raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, message, 1.0))
+
+
+def _check_credentials_current(coordinator: Coordinator, request: HttpRequest) -> None:
+    _check_copies_merged(coordinator, request)
+    age_s = time.monotonic() - coordinator.group_commit.confirmed_at_s
+    if age_s > MAX_CREDENTIAL_AGE_S and request.token_hash != coordinator.state.admin_token_hash:
+        message = (
+            f"{coordinator.config.name} has had no quorum for over {MAX_CREDENTIAL_AGE_S:.0f} s, so it accepts only "
+            "the admin token; use another replica"
+        )
+        raise RefusedError(Refusal(RefusalCode.UNAVAILABLE, message))
 
 
 async def _confirm_state(coordinator: Coordinator, timeout_s: float | None) -> bool:

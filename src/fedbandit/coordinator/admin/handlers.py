@@ -28,6 +28,7 @@ from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.time_correction import check_clock_agrees
+from fedbandit.coordinator.users.access import Permission, find_principal
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.http import (
@@ -82,7 +83,10 @@ async def get_totals(context: ReportContext, request: HttpRequest) -> Response:
 async def get_stores(context: ReportContext, request: HttpRequest) -> Response:
     query, state = parse_query(request, schema.StoresQuery), context.state
     check_key(state.accounts, "store_id", query.store_id)
-    return await _export_records("stores", query.format, schema.StoreRecord, iterate_store_records(state, query))
+    principal = find_principal(state, request.token_hash)
+    is_admin = principal is not None and principal.has_permission(Permission.ADMINISTER)
+    records = iterate_store_records(state, query, has_token_hashes=is_admin and request.path == schema.STORES_PATH)
+    return await _export_records("stores", query.format, schema.StoreRecord, records)
 
 
 @register_report()

@@ -129,6 +129,7 @@ class StoreRecord(Body, frozen=True):
     store_id: str
     segment: str
     token_hash: str | None
+    """Null if the token is revoked. Only an admin gets the value, and only from the API."""
     is_excluded: bool
     last_contact_s: float | None
     has_current_catalogue: bool

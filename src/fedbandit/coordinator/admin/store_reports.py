@@ -24,6 +24,7 @@ from fedbandit.coordinator.admin.schema import (
     StoresQuery,
     StoreSummary,
 )
+from fedbandit.coordinator.audit.differences import REDACTED
 from fedbandit.coordinator.caps.suspension import list_waiting_offer_ids
 from fedbandit.coordinator.estimates.publisher import is_estimator_needed
 from fedbandit.coordinator.holdout.assignment import uses_existing_system
@@ -76,13 +77,13 @@ def _convert_to_days(duration_ms: int | None) -> float | None:
     return None if duration_ms is None else duration_ms / 1000 / DAY_S
 
 
-def build_store_record(state: CoordinatorState, account: Account) -> StoreRecord:
+def build_store_record(state: CoordinatorState, account: Account, *, has_token_hash: bool = False) -> StoreRecord:
     contact, ledger = state.contacts.get(account.store_id), state.build_ledger(account)
     own_budget = state.get_own_budget(account.store_id)
     return StoreRecord(
         account.store_id,
         account.segment,
-        None if account.token_hash is None else account.token_hash.hex(),
+        None if account.token_hash is None else account.token_hash.hex() if has_token_hash else REDACTED,
         account.is_excluded,
         None if contact is None else contact.time_ms / 1000,
         state.has_current_catalogue(account),
@@ -114,14 +115,16 @@ def build_store_record(state: CoordinatorState, account: Account) -> StoreRecord
     )
 
 
-async def iterate_store_records(state: CoordinatorState, query: StoresQuery) -> AsyncIterator[list[StoreRecord]]:
+async def iterate_store_records(
+    state: CoordinatorState, query: StoresQuery, *, has_token_hashes: bool = False
+) -> AsyncIterator[list[StoreRecord]]:
     if query.store_id is None:
         state = _capture_state(state)
     else:
         state = replace(state, accounts=AccountTable([state.accounts[query.store_id]]))
     async for accounts in _iterate_accounts(state):
         matches = _match_accounts(state, accounts, "outdated" if query.outdated else query.condition, query.search)
-        yield [build_store_record(state, account) for account in matches]
+        yield [build_store_record(state, account, has_token_hash=has_token_hashes) for account in matches]
 
 
 async def select_store_ids(state: CoordinatorState, condition: Condition | None, search: str = "") -> list[str]:

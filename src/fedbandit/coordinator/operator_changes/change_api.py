@@ -9,6 +9,7 @@ from fedbandit.coordinator.caps.transitions import check_new_period, check_suspe
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_conflicts import has_conflict
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
+from fedbandit.coordinator.serving.witnesses import describe_rollback
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.users.access import check_permission, find_principal, get_change_permission
@@ -32,6 +33,8 @@ def check_author(state: CoordinatorState, command: ApplyChange) -> None:
 
 def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
     check_author(state, command)
+    if rollback := describe_rollback(state):
+        raise InputError(f"nothing was changed, because no store would receive it: {rollback}")
     if has_conflict(state, command):
         raise RefusedError(_CONFLICT)
     check_new_change(state, command.change)

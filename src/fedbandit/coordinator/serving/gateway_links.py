@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.protocol.codec import encode_message
 from fedbandit.server.core_link import Window, divide_window
-from fedbandit.server.gateway.messages import Grant, LinkCheck
+from fedbandit.server.gateway.messages import REVOKED_REFUSAL, Grant, LinkCheck
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import Response
 from fedbandit.server.replica_status import GatewayLinks
@@ -32,7 +32,7 @@ class GatewayLinkTable:
         if gateways is None:
             grant = Grant(None, "the replica is not ready")
         elif all(check.token_hash != each.token_hash for each in gateways.values()):
-            grant = Grant(None, "the token in gateway.toml is unknown or revoked; see `fedbandit gateways list`")
+            grant = Grant(None, REVOKED_REFUSAL)
         else:
             self._checks[check.link_id] = time.monotonic(), check
             self._response_counts.update(check.load.refusal_counts)

@@ -1,7 +1,7 @@
 """Stores are witnesses: each view carries a signed summary of its state, which the store's next request returns.
 
-Invariant: a rollback is reported only if this cluster has served a state that its log now lacks. A store cannot forge
-a witness, so one is enough, and a faulty store cannot stop the cluster.
+Invariant: a rollback is reported only if this cluster has served a state that its log now lacks. Only replicas can
+sign a witness, so one is enough, and neither a faulty store nor the holder of a backup can stop the cluster.
 """
 
 import hashlib
@@ -11,13 +11,24 @@ import struct
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.view import SIGNATURE_BYTES, ViewVersion, Witness
+from fedbandit.server.config import ReplicaConfig
 
 _pack_counts = struct.Struct("<4Q").pack
 
 
-def derive_witness_key(cluster_id: str) -> bytes:
-    """`cluster_id` is random, the same on every replica and in every epoch, and never sent to a store."""
-    return hashlib.blake2s(cluster_id.encode(), person=b"witness").digest()
+def derive_witness_key(secret: str) -> bytes:
+    return hashlib.blake2s(secret.encode(), person=b"witness").digest()
+
+
+def load_witness_key(config: ReplicaConfig) -> tuple[bytes, bool]:
+    """Return the key, which is the same on every replica and in every epoch, and whether only replicas have it.
+
+    Until its certificates are renewed, a deployment from 0.4.0 has only `cluster_id`, which every backup holds.
+    """
+    try:
+        return derive_witness_key(config.shared_key_path.read_bytes().hex()), True
+    except FileNotFoundError:
+        return derive_witness_key(config.replication.cluster_id), False
 
 
 def build_witness(state: CoordinatorState, account: Account | None, key: bytes) -> Witness:

@@ -16,15 +16,17 @@ def list_user_names(state: CoordinatorState) -> list[str]:
 def check_user_change(state: CoordinatorState, change: AddUser | RemoveUser) -> None:
     """Call it before `change` is logged. Unicode's tables differ between replicas, so no replay may depend on them."""
     name, names = change.name, list_user_names(state)
+    other = next((each for each in names if each != name and normalize_name(each) == normalize_name(name)), None)
     if isinstance(change, RemoveUser):
+        if other is not None and name not in names:
+            raise InputError(f"there is no user {name!r}, but {other!r} is active; give that spelling to remove it")
         if name not in state.users:
             raise InputError(f"user {name!r} is unknown; see `fedbandit users list`")
         return
     if not name.isprintable() or name != name.strip() or normalize_name(name).startswith("("):
         raise InputError(f"name {name!r} must be printable, without outer spaces, and not start with '('")
-    for other in names:
-        if other != name and normalize_name(other) == normalize_name(name):
-            raise InputError(f"name {name!r} differs from the existing {other!r} only in case or Unicode form")
+    if other is not None:
+        raise InputError(f"name {name!r} differs from the existing {other!r} only in case or Unicode form")
     if len(names) >= MAX_USER_COUNT or len(state.users.keys() | {name}) > MAX_USER_NAME_COUNT:
         raise InputError(f"the limit is {MAX_USER_COUNT:,} users, and {MAX_USER_NAME_COUNT:,} names with removed ones")
 

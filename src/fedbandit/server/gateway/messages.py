@@ -1,7 +1,8 @@
 """A link: the frames of a `Channel`, over TLS, between a gateway's worker and a replica's worker.
 
 Invariant: a gateway sends no command of the log, only what stores have sent it. The replica parses that like a direct
-request, so a gateway can do no more than the stores whose tokens it has seen, and can be of another version.
+request, so a gateway can do no more than the stores whose tokens it has seen, and can be of another version. A token's
+hash, which backups hold, counts only until the upgrade from 0.4.0 is finalized.
 """
 
 from typing import Annotated
@@ -22,6 +23,7 @@ MAX_HELLO_BYTES = 2_000
 MAX_FRAME_BYTES = 16 * 1024 * 1024
 """Of a gateway's frames. A worker's `HoldQuery` fits, even with a group for each of 100,000 holds."""
 GRANT_INTERVAL_S = 0.1
+REVOKED_REFUSAL = "the token in gateway.toml is unknown or revoked; see `fedbandit gateways list`"
 
 RefusalCounts = Annotated[dict[Annotated[int, Meta(ge=400, le=599)], Count], Meta(max_length=32)]
 
@@ -35,6 +37,8 @@ class Hello(msgspec.Struct, frozen=True, array_like=True, tag=-10):
     certificate_expiry_s: Seconds
     replica_hosts: tuple[str, ...] = ()
     """Of the addresses in its gateway.toml that it started with. Empty if they are unknown."""
+    relays_tokens: bool = False
+    """Whether it sets `RelayedRequest.token`, which 0.4.0 does not."""
 
 
 class WorkerLoad(msgspec.Struct, frozen=True, array_like=True, tag=-11):
@@ -44,7 +48,7 @@ class WorkerLoad(msgspec.Struct, frozen=True, array_like=True, tag=-11):
 
 
 class RelayedRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=-12):
-    """A store's request. The fields after `body` are for `HeldDownloads`, which sets `hold` and the last two."""
+    """A store's request. The fields after `body` are for `HeldDownloads`, which sets `hold` and the waiting times."""
 
     path: Annotated[str, Meta(max_length=100)]
     token_hash: Digest
@@ -57,6 +61,7 @@ class RelayedRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag
     own_budget: OwnBudget | None = None
     held_s: Seconds = 0.0
     has_waited: bool = False
+    token: str = ""
 
 
 class Grant(msgspec.Struct, frozen=True):

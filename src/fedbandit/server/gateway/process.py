@@ -32,8 +32,6 @@ MAX_DEFAULT_WORKER_COUNT = 16
 
 
 class WorkerSettings(msgspec.Struct, frozen=True):
-    """They are on the worker's command line, so they have no token."""
-
     config_path: str
     index: int
     worker_count: int
@@ -92,7 +90,7 @@ async def run_worker(connection: socket.socket, settings: WorkerSettings) -> Non
     link = RemoteCoreLink(
         config.replicas[first_index:] + config.replicas[:first_index],
         ssl.create_default_context(cafile=config.ca_path),
-        Hello(LINK_FORMAT, config.token, VERSION, expiry_s, tuple(each.host for each in set(config.replicas))),
+        Hello(LINK_FORMAT, config.token, VERSION, expiry_s, tuple(each.host for each in set(config.replicas)), True),
     )
     ingress = Ingress(build_parsers(), link, settings.worker_count, config.listener.descriptors_per_connection)
     supervisor = Channel(Directive, follow_directive)

@@ -2,6 +2,7 @@
 
 Invariants:
 - A link's requests reach the core only between the core's first grant and its first refusal.
+- No response from a state that has revoked the gateway leaves the replica.
 - A link carries only stores' requests and hold queries, so a gateway cannot make an operator's change.
 - A link's responses keep the core's order.
 """
@@ -11,7 +12,7 @@ import contextlib
 import functools
 import logging
 import os
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -20,12 +21,13 @@ from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.server.channel import Channel
-from fedbandit.server.core_link import LocalCoreLink
+from fedbandit.server.core_link import GatewayPolicy, LocalCoreLink
 from fedbandit.server.gateway.messages import (
     GRANT_INTERVAL_S,
     LINK_FORMAT,
     MAX_FRAME_BYTES,
     MAX_HELLO_BYTES,
+    REVOKED_REFUSAL,
     Grant,
     Hello,
     LinkCheck,
@@ -66,6 +68,7 @@ class Relay:
     def __init__(self, parsers: Mapping[str, RequestParser], core: LocalCoreLink, listener: Listener) -> None:
         self.parsers, self.core = parsers, core
         self.links: set[RelayLink] = set()
+        self.policy = GatewayPolicy()
         self._listener = listener
         self._port: int | None = None
         self._is_port_changed = asyncio.Event()
@@ -75,6 +78,11 @@ class Relay:
         if port != self._port:
             self._port = port
             self._is_port_changed.set()
+
+    def set_policy(self, policy: GatewayPolicy) -> None:
+        previous_policy, self.policy = self.policy, policy
+        for link in self.links:
+            link.enforce_policy(previous_policy.token_hashes - policy.token_hashes)
 
     async def run(self) -> None:
         while True:
@@ -107,7 +115,7 @@ class RelayLink(Channel):
         super().__init__(message_type, self._receive_message, max_received_bytes=MAX_HELLO_BYTES)
         self._relay = relay
         self._check: LinkCheck | None = None
-        self._is_granted = self._is_refused = self._has_query = False
+        self._is_granted = self._is_refused = self._has_query = self._relays_tokens = False
         self._open_count = self._silent_count = 0
         self._shared_ranges = SharedRanges()
 
@@ -146,6 +154,14 @@ class RelayLink(Channel):
             self.send(Grant(None, reason))
             self._loop.call_later(CLOSE_DELAY_S, self.close)
 
+    def enforce_policy(self, revoked_hashes: Container[bytes] = ()) -> None:
+        if self._check is None:
+            return
+        if self._check.token_hash in revoked_hashes:
+            self.refuse(REVOKED_REFUSAL)
+        elif self._relay.policy.requires_tokens and not self._relays_tokens:
+            self.refuse("the upgrade is finalized; install the release that the replicas run")
+
     def _receive_message(self, message: tuple[int, Hello | WorkerLoad | RelayedRequest | HoldQuery]) -> None:
         request_id, request = message
         if self._check is None and isinstance(request, Hello):
@@ -162,7 +178,7 @@ class RelayLink(Channel):
             self.send((request_id, _UNKNOWN_PATH_RESPONSE))
         else:
             try:
-                self._forward_request(request_id, _parse_request(parser, request))
+                self._forward_request(request_id, _parse_request(parser, request, self._relays_tokens))
             except ProtocolError as error:
                 self.send((request_id, encode_refusal(Refusal(RefusalCode.MALFORMED, str(error)))))
 
@@ -178,6 +194,7 @@ class RelayLink(Channel):
             load,
             replica_hosts=hello.replica_hosts,
         )
+        self._relays_tokens = hello.relays_tokens
         self._send_check()
 
     def _send_check(self) -> None:
@@ -192,7 +209,8 @@ class RelayLink(Channel):
         grant = decode_message(response.body, Grant)
         if grant.window is None:
             self.refuse(grant.refusal)
-        elif not self._is_refused:
+        self.enforce_policy()
+        if not self._is_refused:
             self._is_granted, self.max_received_bytes = True, MAX_FRAME_BYTES
             self.send(replace(grant, core_cpu_s=self._relay.core.read_core_cpu_s()))
             self._loop.call_later(GRANT_INTERVAL_S, self._send_check)
@@ -220,8 +238,8 @@ class RelayLink(Channel):
         self._relay.core.forward(request, send_response, reports_hold=True)
 
 
-def _parse_request(parser: RequestParser, relayed: RelayedRequest) -> object:
-    request = parser(relayed.token_hash, relayed.body)
+def _parse_request(parser: RequestParser, relayed: RelayedRequest, has_token: bool) -> object:
+    request = parser(hash_token(relayed.token) if has_token else relayed.token_hash, relayed.body)
     if (hold := getattr(request, "hold", None)) is None:
         return request
     hold = None if relayed.hold is None else hold
