@@ -1,18 +1,20 @@
 """The core's reports about held downloads, in a chain whose segments all have different offers."""
 
 import asyncio
+import random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from fedbandit.coordinator.operator_changes.changes import UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
 from fedbandit.coordinator.serving import held_downloads, sections, store_api
+from fedbandit.coordinator.state import store_catalogues
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT, WHOLE_CATALOGUE_FORMAT
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import Hold
-from fedbandit.protocol.view import KnownSections
-from fedbandit.replication import pacing
+from fedbandit.protocol.view import MIN_PART_BYTES, KnownSections
 from fedbandit.server.hold_messages import HoldQuery, HoldReport, HoldTicket
 from fedbandit.server.http import hash_token
 from tests.client.harness import TOKEN, Coordinator, ManualClock
@@ -31,15 +33,16 @@ def coordinator(monkeypatch):
 def build_query(state, catalogue_format):
     groups = []
     for store_id, account in state.accounts.items():
-        tag = store_api.get_catalogue(state, account, KnownSections(catalogue_format=catalogue_format)).tag
+        catalogue = store_api.get_catalogue(state, account)
+        tag = sections.get_catalogue_tag(catalogue, KnownSections(catalogue_format=catalogue_format))
         known = KnownSections(tag, catalogue_format=catalogue_format, served_epoch=state.version.epoch)
         request = store_api.StoreRequest(store_id, hash_token(TOKEN), None, known, hold=Hold(60, 60))
         groups.append(decode_message(held_downloads.issue_ticket(state, request).body, HoldTicket).group)
     return HoldQuery(held_downloads.get_revision(state), groups, may_wait=True)
 
 
-def request_report(coordinator, query, on_read=lambda: None, on_turn=lambda: None):
-    """`on_read` is called during each quorum read, and `on_turn` in each turn of the event loop."""
+def request_report(coordinator, query, on_read=lambda: None):
+    """`on_read` is called during the quorum read."""
 
     def enqueue(command, callback):
         on_read()
@@ -51,7 +54,6 @@ def request_report(coordinator, query, on_read=lambda: None, on_turn=lambda: Non
         task = asyncio.create_task(reporter.run())
         while not responses:
             assert not task.done(), task.exception()
-            on_turn()
             await asyncio.sleep(0)
         task.cancel()
         return decode_message(responses[0].body, HoldReport)
@@ -60,30 +62,75 @@ def request_report(coordinator, query, on_read=lambda: None, on_turn=lambda: Non
     return asyncio.run(run_reporter())
 
 
-def record_calls(monkeypatch, name):
-    calls, function = [], getattr(sections, name)
-    monkeypatch.setattr(sections, name, lambda *arguments: calls.append(name) or function(*arguments))
+def record_calls(monkeypatch, name, module=sections):
+    calls, function = [], getattr(module, name)
+    monkeypatch.setattr(module, name, lambda *arguments: calls.append(name) or function(*arguments))
     return calls
 
 
-@pytest.mark.parametrize("is_during_read", [False, True])
-def test_other_work_runs_between_the_patches_of_a_recall(coordinator, monkeypatch, is_during_read):
-    monkeypatch.setattr(pacing, "SLICE_S", -1.0)
-    query, call_counts = build_query(coordinator.machine.state, CATALOGUE_FORMAT), set()
-    calls = record_calls(monkeypatch, "compute_patch")
-    if not is_during_read:
-        coordinator.apply_change(RECALL)
-    report = request_report(
-        coordinator, query, lambda: coordinator.apply_change(RECALL), lambda: call_counts.add(len(calls))
-    )
-    assert all(group.notice for group in report.groups)
-    assert call_counts == set(range(len(SEGMENTS) + 1))
+@pytest.mark.parametrize("changes_again", [False, True])
+def test_each_report_has_the_notices_for_which_its_round_has_time(coordinator, monkeypatch, changes_again):
+    monkeypatch.setattr(held_downloads, "MAX_CHECK_S", 0.0)
+    query, calls = build_query(coordinator.machine.state, CATALOGUE_FORMAT), record_calls(monkeypatch, "compute_patch")
+    for index in range(len(SEGMENTS)):
+        change = UpdateOffers((f"offer-{index * changes_again}",), is_paused=True)
+        report = request_report(coordinator, query, lambda change=change: coordinator.apply_change(change))
+        assert len(calls) == index + 1
+        assert [bool(each.notice) for each in report.groups if each.has_ended] == [True]
+        open_groups = [group for group, each in zip(query.groups, report.groups, strict=True) if not each.has_ended]
+        query = replace(query, revision=report.revision, groups=open_groups)
+    assert not query.groups
+
+
+def test_group_that_has_waited_longest_is_checked_first(coordinator, monkeypatch):
+    monkeypatch.setattr(held_downloads, "MAX_CHECK_S", 0.0)
+    oldest = build_query(coordinator.machine.state, CATALOGUE_FORMAT).groups[-1]
+    coordinator.apply_change(RECALL)
+    query = build_query(coordinator.machine.state, CATALOGUE_FORMAT)
+    coordinator.apply_change(UpdateOffers(("offer-1",), is_paused=True))
+    assert request_report(coordinator, replace(query, groups=[*query.groups, oldest])).groups[-1].notice
+
+
+@pytest.mark.parametrize("catalogue_format", [WHOLE_CATALOGUE_FORMAT, CATALOGUE_FORMAT])
+def test_change_encodes_each_offer_once_for_all_segments(coordinator, monkeypatch, catalogue_format):
+    query = build_query(coordinator.machine.state, catalogue_format)
+    calls = record_calls(monkeypatch, "encode_offer", store_catalogues)
+    monkeypatch.setattr(held_downloads, "MAX_CHECK_S", 1_000.0)
+    coordinator.apply_change(RECALL)
+    assert all(group.has_ended for group in request_report(coordinator, query).groups)
+    assert len(calls) == 300 + 2 * len(SEGMENTS)
 
 
 def test_cache_holds_the_current_catalogues_although_they_exceed_its_limit(coordinator, monkeypatch):
     monkeypatch.setattr(store_api, "_section_cache", sections.SectionCache(max_bytes=10_000))
     query = build_query(coordinator.machine.state, WHOLE_CATALOGUE_FORMAT)
     request_report(coordinator, query)
-    calls = record_calls(monkeypatch, "convert_catalogue")
+    calls = record_calls(monkeypatch, "convert_catalogue", store_catalogues)
     report = request_report(coordinator, query)
     assert not calls and not any(group.has_ended for group in report.groups)
+
+
+def poll_patch_part(state, store_id, **fields):
+    known = KnownSections(catalogue_format=CATALOGUE_FORMAT, **fields)
+    request = store_api.StoreRequest(store_id, hash_token(TOKEN), None, known)
+    return store_api.build_view(state, state.accounts[store_id], request, b"").patch_part
+
+
+def test_polling_stores_get_small_patches_although_the_catalogues_exceed_the_cache(coordinator, monkeypatch):
+    monkeypatch.setattr(store_api, "_section_cache", sections.SectionCache(max_bytes=10_000))
+    state = coordinator.machine.state
+    tags = {each: store_api.get_catalogue(state, state.accounts[each]).tag for each in SEGMENTS}
+    coordinator.apply_change(RECALL)
+    assert all(poll_patch_part(state, each, catalogue_tag=tags[each]).patch_bytes < 150 for each in SEGMENTS)
+
+
+def test_segments_share_the_compression_of_a_flyer_and_keep_their_patches(coordinator, monkeypatch):
+    monkeypatch.setattr(store_api, "_section_cache", sections.SectionCache(max_bytes=10_000))
+    source, state = random.Random(0), coordinator.machine.state
+    offers = (Offer(f"new-{index}", payload=source.randbytes(1_000).hex()) for index in range(500))
+    coordinator.apply_change(UpsertOffers(tuple(offers)))
+    patch_calls, chunk_calls = record_calls(monkeypatch, "compute_patch"), record_calls(monkeypatch, "deflate_chunk")
+    parts = {each: poll_patch_part(state, each, max_part_bytes=MIN_PART_BYTES) for each in SEGMENTS}
+    for store_id, part in parts.items():
+        assert poll_patch_part(state, store_id, patch_tag=part.patch_tag, patch_offset=1_000).offset == 1_000
+    assert len(patch_calls) == len(SEGMENTS) and len(chunk_calls) < 20 + 2 * len(SEGMENTS)

@@ -1,9 +1,12 @@
 """What each store is told to serve."""
 
+import itertools
 import random
 
 import msgspec
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from fedbandit.coordinator.operator_changes.change_api import check_new_change
 from fedbandit.coordinator.operator_changes.changes import (
@@ -15,7 +18,9 @@ from fedbandit.coordinator.operator_changes.changes import (
     UpsertStores,
 )
 from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.store_catalogues import CatalogueEncoder
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.catalogue_formats import WHOLE_CATALOGUE_FORMAT, convert_catalogue, encode_catalogue
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import InputError
 from tests.coordinator.harness import START_S, InMemoryCoordinator
@@ -131,3 +136,36 @@ def test_confirmation_does_not_count_again_after_an_unreported_change(recall, re
     coordinator.apply_change(reversal)
     coordinator.apply_change(recall)
     assert [each.store_id for each in state.accounts.values() if state.has_current_catalogue(each)] == expected_ids
+
+
+drawn_offers = st.lists(
+    st.fixed_dictionaries(
+        {},
+        optional={
+            "segments": st.sampled_from([("city",), ("rural",), ("city", "rural")]),
+            "is_paused": st.booleans(),
+            "value": st.sampled_from([1.0, 2.0]),
+            "end_s": st.sampled_from([50.0, 150.0]),
+            "local_end_s": st.just(1e6),
+            "tags": st.just(("deli",)),
+            "print_cap": st.just(5),
+            "payload": st.text(max_size=3),
+        },
+    ),
+    max_size=20,
+).map(lambda rows: tuple(Offer(f"thé-{index}", index, **fields) for index, fields in enumerate(rows)))
+
+
+@given(st.lists(st.tuples(drawn_offers, st.booleans()), max_size=3))
+def test_shared_offers_give_the_bytes_of_a_separate_encoding(drawn):
+    encoder = CatalogueEncoder()
+    for offers, limits_offers in drawn:
+        catalogue = Catalogue(offers, 100.0, 200.0, limits_offers, level_lifts=(1.0, 2.0), utc_offsets_s=(0.0, 0.0))
+        roles = (None, False), (("thé-0",), False), ((), True)
+        for segment, (holdout_ids, uses_existing_system) in itertools.product(("city", "rural", "coast"), roles):
+            expected = catalogue.limit_to_store(segment, holdout_ids)
+            expected = expected.limit_to_existing_system() if uses_existing_system else expected
+            result = encoder.encode_for_store(catalogue, segment, holdout_ids, uses_existing_system)
+            assert result.encoded == encode_catalogue(expected)
+            assert result.encode_format_1() == convert_catalogue(result.encoded, WHOLE_CATALOGUE_FORMAT)
+            assert result.find_served_offers().tolist() == [not offer.is_paused for offer in expected.offers]

@@ -1,5 +1,7 @@
 """Planted bugs in what gateways and held downloads rely on. See `planted_bugs`."""
 
+import msgspec
+
 
 def ignore_revocations() -> None:
     """A link that was accepted once keeps its grants."""
@@ -18,14 +20,15 @@ def send_previous_offer_state() -> None:
     """The offer state lags one catalogue behind, so a recall waits for the whole patch."""
     from fedbandit.coordinator.serving.sections import SectionCache
 
-    convert_catalogue, encode_offer_state = SectionCache.convert_catalogue, SectionCache._encode_offer_state
+    retain_catalogue, select_offer_state = SectionCache.retain_catalogue, SectionCache._select_offer_state
     catalogues = {}
 
-    def record_catalogue(self, catalogue, known):
+    def record_catalogue(self, catalogue):
         catalogues.setdefault(catalogue.tag, catalogue)
-        return convert_catalogue(self, catalogue, known)
+        retain_catalogue(self, catalogue)
 
-    def encode_previous_state(self, catalogue, **options):
-        return encode_offer_state(self, list(catalogues.values())[-2:][0], **options)
+    def select_previous_state(self, known, catalogue, *arguments):
+        known = msgspec.structs.replace(known, catalogue_tag=b"")
+        return select_offer_state(self, known, list(catalogues.values())[-2:][0], *arguments)
 
-    SectionCache.convert_catalogue, SectionCache._encode_offer_state = record_catalogue, encode_previous_state
+    SectionCache.retain_catalogue, SectionCache._select_offer_state = record_catalogue, select_previous_state

@@ -37,9 +37,7 @@ class Worker:
     def hold_downloads(self, store_ids, profile_tag=None, **fields):
         for store_id in store_ids:
             known = KnownSections(catalogue_format=CATALOGUE_FORMAT, served_epoch=1, profile_tag=profile_tag)
-            known = replace(
-                known, catalogue_tag=store_api.get_catalogue(self.state, self.state.accounts[store_id], known).tag
-            )
+            known = replace(known, catalogue_tag=store_api.get_catalogue(self.state, self.state.accounts[store_id]).tag)
             request = store_api.StoreRequest(store_id, hash_token(TOKEN), None, known, hold=Hold(60, 60), is_held=True)
             self.downloads.add_download(replace(request, **fields), Stream(self.responses, store_id))
         self.answer_requests()
@@ -53,7 +51,8 @@ class Worker:
     def answer_query(self):
         ((query, respond),), self.queries = self.queries, []
         self.confirmations |= held_downloads.list_confirmations(self.state, query)
-        respond(Response(TICKET_STATUS, encode_message(held_downloads.build_report(self.state, query, 0.0, b""))))
+        (report,) = held_downloads.GroupChecker(b"").build_reports(self.state, [query], [0.0])
+        respond(Response(TICKET_STATUS, encode_message(report)))
         self.answer_requests()
         while self.downloads._writes:
             self.downloads._write_reply(*self.downloads._writes.popleft())

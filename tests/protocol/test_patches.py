@@ -9,19 +9,31 @@ import pytest
 from msgspec.structs import replace
 
 from fedbandit.client.offers.withholding import restrict_catalogue
+from fedbandit.protocol import patches
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.catalogue_formats import (
     WHOLE_CATALOGUE_FORMAT,
     convert_catalogue,
     decode_catalogue,
     encode_catalogue,
+    split_offers,
 )
 from fedbandit.protocol.codec import decompress_bytes, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_REPLY_BYTES
 from fedbandit.protocol.offer_state import apply_offer_state, encode_offer_state
-from fedbandit.protocol.patches import apply_patch, compute_patch
+from fedbandit.protocol.patches import apply_patch
 from fedbandit.protocol.view import compute_tag
+
+
+def split_catalogue(encoded):
+    offers = split_offers(encoded) if encoded else []
+    head, _, tail = encoded.partition(b"".join(offers)) if offers else (encoded, b"", b"")
+    return [head, *offers, tail]
+
+
+def compute_patch(base, target):
+    return b"".join(patches.compute_patch(split_catalogue(base), split_catalogue(target), compute_tag(target)))
 
 
 def draw_offer(source, number):
@@ -48,6 +60,21 @@ def draw_catalogues(seed):
 def test_patch_rebuilds_the_exact_bytes(seed):
     old, new = map(encode_message, draw_catalogues(seed))
     assert apply_patch(old, compute_patch(old, new)) == apply_patch(old, compute_patch(b"", new)) == new
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_chunks_of_a_large_patch_form_one_zlib_stream(seed):
+    source = random.Random(seed)
+    offers = [Offer(str(index), payload=source.randbytes(source.randrange(1_000)).hex()) for index in range(600)]
+    kept_share = source.choice([0.0, 0.02, 0.5])
+    old, new = (
+        encode_catalogue(Catalogue(tuple(each for each in offers if source.random() < share)))
+        for share in (kept_share, 0.9)
+    )
+    pieces = patches.compress_chunks(
+        patches.compute_patch(split_catalogue(old), split_catalogue(new), compute_tag(new))
+    )
+    assert len(pieces) > 2 and apply_patch(old, decompress_bytes(b"".join(pieces), MAX_REPLY_BYTES)) == new
 
 
 def test_recall_in_the_largest_catalogue_is_small():

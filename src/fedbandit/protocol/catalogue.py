@@ -89,6 +89,10 @@ class Offer(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     def has_local_dates(self) -> bool:
         return self.local_start_s is not None or self.local_end_s is not None
 
+    def lacks_cap(self, has_print_cap: bool, has_redemption_cap: bool) -> bool:
+        """Return whether a later version of the offer, with these caps, has gained one."""
+        return (has_print_cap and self.print_cap is None) or (has_redemption_cap and self.redemption_cap is None)
+
     def limit_to_profile(self, store_id: str, profile: StoreProfile) -> Self:
         """Return the offer as that store serves it. Without a time zone, that is while it is valid in every one."""
         if self.has_store_limit and store_id not in self.store_ids and set(self.tags).isdisjoint(profile.tags):

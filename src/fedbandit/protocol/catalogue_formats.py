@@ -16,7 +16,9 @@ from fedbandit.protocol.store_profile import EMPTY_PROFILE
 
 WHOLE_CATALOGUE_FORMAT = 1
 """That of version 0.3.0, which takes no patch and refuses unknown fields."""
-CATALOGUE_FORMAT = 2
+WHOLE_STATE_FORMAT = 2
+"""That of version 0.4.0. It has the same catalogue as format 3, but takes the offer state whole."""
+CATALOGUE_FORMAT = 3
 
 _FORMAT_1_CATALOGUE_FIELDS = frozenset(
     ("offers", "campaign_start_s", "campaign_end_s", "limits_offers", "is_holdout", "fixed_offer_ids")
@@ -26,9 +28,31 @@ FORMAT_1_OFFER_FIELDS = frozenset(
 ) | {"max_view_age_s", "segments", "prior_rate"}
 
 
+class _EncodedOffers(msgspec.Struct, frozen=True):
+    offers: tuple[msgspec.Raw, ...] = ()
+
+
 def encode_catalogue(catalogue: Catalogue) -> bytes:
     """msgspec gives a struct of 16 or more fields a longer header even if it omits them, which would change the tag."""
     return encode_message(msgspec.to_builtins(catalogue))
+
+
+def encode_offer(offer: Offer) -> bytes:
+    """As within `encode_catalogue`."""
+    return encode_message(msgspec.to_builtins(offer))
+
+
+def frame_offers(encoded_settings: bytes, offer_count: int) -> tuple[bytes, bytes]:
+    """Return the bytes before and after the offers of a catalogue that is `encoded_settings` without any."""
+    if not offer_count:
+        return encoded_settings, b""
+    fields = decode_message(encoded_settings, dict[str, msgspec.Raw])
+    encoded, tail = encode_message({"offers": [None] * offer_count, **fields}), encoded_settings[1:]  # Under 16 fields.
+    return encoded[: -offer_count - len(tail)], tail
+
+
+def split_offers(encoded: bytes) -> list[bytes]:
+    return list(map(bytes, decode_message(encoded, _EncodedOffers).offers))
 
 
 def convert_catalogue(encoded: bytes, catalogue_format: int) -> bytes:

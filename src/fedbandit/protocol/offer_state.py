@@ -1,4 +1,4 @@
-"""The offer state: which offers a store may serve, and when. It applies to whatever catalogue the store has.
+"""The offer state of catalogue format 2: which offers a store may serve, and when, whatever catalogue it has.
 
 Invariant: it only withholds offers. An offer that it does not name is paused, and so is one whose tags, store IDs or
 local dates have changed, or that has gained a cap.
@@ -73,4 +73,8 @@ def _hash_filter(offer: Offer) -> bytes | None:
 
 
 def _get_key(offer: Offer, is_by_number: bool) -> int:
-    return offer.number if is_by_number else int.from_bytes(compute_tag(offer.offer_id.encode())[:ID_HASH_BYTES])
+    return offer.number if is_by_number else hash_offer_id(offer.offer_id)
+
+
+def hash_offer_id(offer_id: str) -> int:
+    return int.from_bytes(compute_tag(offer_id.encode())[:ID_HASH_BYTES])

@@ -3,15 +3,23 @@
 Invariant: `apply_patch` returns the exact bytes from which the patch was computed, or raises `ProtocolError`.
 """
 
-from collections.abc import Iterator
+import functools
+import itertools
+import zlib
+from collections.abc import Callable, Sequence
 
 import msgspec
+import numpy as np
 
-from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES, Count, Tag
 from fedbandit.protocol.view import compute_tag
+
+CHUNK_BYTES = 64 * 1024
+"""A chunk of new offers has one to two times this size."""
+MIN_CHUNK_BYTES = 16 * 1024
+_ZLIB_HEADER, _LAST_DEFLATE_BLOCK = b"\x78\x9c", b"\x03\x00"
 
 _Piece = bytes | tuple[Count, Count]
 """New bytes, or the start and the end of a range of the base."""
@@ -22,24 +30,39 @@ class _Patch(msgspec.Struct, frozen=True, array_like=True):
     pieces: list[_Piece]
 
 
-class _EncodedOffers(msgspec.Struct, frozen=True):
-    offers: tuple[msgspec.Raw, ...] = ()
+def compute_patch(base: Sequence[bytes], target: Sequence[bytes], target_tag: bytes) -> list[bytes]:
+    """Return the patch in chunks. `base` and `target` are split at their offers.
 
-
-def compute_patch(base: bytes, target: bytes) -> bytes:
-    starts = {item: start for start, item in _split_catalogue(base)}
-    pieces: list[bytearray | tuple[int, int]] = []
-    for _, item in _split_catalogue(target):
-        start, last = starts.get(item), pieces[-1] if pieces else None
-        if start is None and isinstance(last, bytearray):
-            last += item
-        elif start is None:
-            pieces.append(bytearray(item))
-        elif isinstance(last, tuple) and last[1] == start:
-            pieces[-1] = (last[0], start + len(item))
+    New bytes end at fixed indexes of `target`, so that the patches of different segments have most chunks in common.
+    """
+    lengths = np.fromiter(map(len, target), np.intp, len(target))
+    base_starts = dict(zip(base, itertools.accumulate(map(len, base), initial=0), strict=False))
+    starts = np.fromiter(map(base_starts.get, target, itertools.repeat(-1)), np.intp, len(target))
+    is_new, step = starts < 0, 2 ** (CHUNK_BYTES * len(target) // max(int(lengths.sum()), 1)).bit_length()
+    is_continued = np.where(is_new[1:], np.arange(1, len(target)) % step > 0, starts[1:] == (starts + lengths)[:-1])
+    bounds = [0, *(np.flatnonzero(~is_continued | (is_new[1:] != is_new[:-1])) + 1).tolist(), len(target)]
+    first_bytes, end_bytes = starts.tolist(), (starts + lengths).tolist()
+    chunks = [[encode_message((target_tag, [None] * (len(bounds) - 1)))[: 1 - len(bounds)]]]
+    for first, end in itertools.pairwise(bounds):
+        piece = b"".join(target[first:end]) if first_bytes[first] < 0 else (first_bytes[first], end_bytes[end - 1])
+        if len(encoded := encode_message(piece)) < MIN_CHUNK_BYTES:
+            chunks[-1].append(encoded)
         else:
-            pieces.append((start, start + len(item)))
-    return encode_message((compute_tag(target), pieces))
+            chunks += [encoded], []
+    return [b"".join(chunk) for chunk in chunks if chunk]
+
+
+def deflate_chunk(chunk: bytes) -> bytes:
+    compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS)
+    return compressor.compress(chunk) + compressor.flush(zlib.Z_SYNC_FLUSH)
+
+
+def compress_chunks(chunks: Sequence[bytes], deflate: Callable[[bytes], bytes] = deflate_chunk) -> list[bytes]:
+    """Return the pieces of a zlib stream (RFC 1950). `deflate` may cache the results of `deflate_chunk`."""
+    if sum(map(len, chunks)) <= CHUNK_BYTES:
+        return [zlib.compress(b"".join(chunks))]
+    checksum = functools.reduce(lambda value, chunk: zlib.adler32(chunk, value), chunks, 1)
+    return [_ZLIB_HEADER, *map(deflate, chunks), _LAST_DEFLATE_BLOCK + checksum.to_bytes(4)]
 
 
 def apply_patch(base: bytes, encoded_patch: bytes) -> bytes:
@@ -51,27 +74,3 @@ def apply_patch(base: bytes, encoded_patch: bytes) -> bytes:
     if compute_tag(result := bytes(target)) != patch.target_tag:
         raise ProtocolError(f"the patched catalogue does not have the tag {patch.target_tag.hex()}")
     return result
-
-
-def decode_changed_offers(base: bytes, target: bytes) -> tuple[Catalogue, Catalogue]:
-    """Return the offers that only `base` has, and those that only `target` has, each in no particular order."""
-    old, new = set(_list_offers(base)), set(_list_offers(target))
-    return _decode_offers(old - new), _decode_offers(new - old)
-
-
-def _decode_offers(encoded_offers: set[bytes]) -> Catalogue:
-    return Catalogue(tuple(decode_message(each, Offer) for each in encoded_offers))
-
-
-def _list_offers(encoded: bytes) -> list[bytes]:
-    return list(map(bytes, decode_message(encoded, _EncodedOffers).offers)) if encoded else []
-
-
-def _split_catalogue(encoded: bytes) -> Iterator[tuple[int, bytes]]:
-    """Yield the bytes before the offers, each offer, and the bytes after them, each with its start."""
-    offers = _list_offers(encoded)
-    head, _, tail = encoded.partition(b"".join(offers)) if offers else (encoded, b"", b"")
-    start = 0
-    for item in filter(None, (head, *offers, tail)):
-        yield start, item
-        start += len(item)

@@ -20,7 +20,7 @@ from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant, QuotaHolder
 from fedbandit.protocol.store_profile import StoreProfile
 
 CHECKSUM_MODULUS = 2**61 - 1
-SIGNATURE_BYTES = 12
+SIGNATURE_BYTES = TAG_BYTES = 12
 MIN_PART_BYTES = 1_000
 MAX_PART_BYTES = 32_000
 """A recall waits for at most one part, which takes 4 s at 64 kbit/s."""
@@ -66,6 +66,17 @@ class PatchPart(msgspec.Struct, frozen=True, array_like=True, gc=False):
     data: bytes
 
 
+class OfferStatePart(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Successive pages of `withdrawals`, each compressed with zlib."""
+
+    state_tag: Annotated[bytes, msgspec.Meta(max_length=TAG_BYTES)]
+    key_type: Annotated[int, msgspec.Meta(ge=0, le=2)]
+    """A `KeyType`."""
+    page_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_REPLY_BYTES)]
+    first_index: Count
+    pages: list[bytes]
+
+
 class Witness(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The coordinator's signed statement of how far its log had come. It exposes a log that was rolled back."""
 
@@ -92,8 +103,8 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time_correction_number: Count = 0
     """Rises when the operator corrects logged time."""
     witness: Witness | None = None
-    offer_state: bytes | None = None
-    """Compressed with zlib. It precedes a catalogue that takes more than a small reply."""
+    offer_state: OfferStatePart | bytes | None = None
+    """It precedes a catalogue that takes more than a small reply. In catalogue format 2, it is whole and compressed."""
     patch_part: PatchPart | None = None
     lacks_catalogue: bool = False
     """Whether the store lacks the catalogue of `version` even with `patch_part`."""
@@ -124,7 +135,7 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
     served_epoch: Count | None = None
     """The epoch that numbered the offers which the store serves. 0 if it is unknown, and None without offers."""
     offer_state_tag: Tag = b""
-    """Of the offer state that it has applied to them since its last current catalogue."""
+    """Of the offer state that it has applied to them since its last catalogue, or `encode_page_cursor`."""
     patch_tag: Tag = b""
     patch_offset: Count = 0
     """How many bytes of that patch it has."""
@@ -149,7 +160,16 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def compute_tag(encoded_section: bytes) -> bytes:
-    return hashlib.blake2b(encoded_section, digest_size=12).digest()
+    return hashlib.blake2b(encoded_section, digest_size=TAG_BYTES).digest()
+
+
+def encode_page_cursor(state_tag: bytes, page_count: int) -> bytes:
+    """For a store that has the first `page_count` pages of that offer state."""
+    return state_tag + page_count.to_bytes(3)
+
+
+def read_page_cursor(cursor: bytes, state_tag: bytes) -> int:
+    return int.from_bytes(cursor[len(state_tag) :]) if cursor.startswith(state_tag) else 0
 
 
 def compute_urls_tag(store_urls: bytes) -> bytes:

@@ -8,9 +8,13 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.catalogue_formats import decode_catalogue
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
 from fedbandit.protocol.offer_state import apply_offer_state
+from fedbandit.protocol.store_profile import EMPTY_PROFILE
+from fedbandit.protocol.view import OfferStatePart
+from fedbandit.protocol.withdrawals import KeyType, apply_rules, decode_page
 from tests.faults import events
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.checkers.views import complete_views
@@ -54,13 +58,29 @@ def check_recalls_are_in_every_reply(history: History) -> Iterator[str]:
         catalogue = Catalogue((replace(offer, is_paused=False),))
         return apply_offer_state(catalogue, zlib.decompress(offer_state)).offers[0].is_paused
 
+    def is_withdrawn(part: OfferStatePart, base: bytes | None, offer: Offer) -> bool | None:
+        """Return None if the pages say nothing: the store's catalogue lacks the offer, or other pages may name it."""
+        catalogue = Catalogue((replace(offer, is_paused=False),))
+        if part.key_type == KeyType.INDEX:
+            catalogue = decode_catalogue(base)
+            if not any(each.offer_id == offer.offer_id and not each.is_paused for each in catalogue.offers):
+                return None
+        rules = [rule for page in part.pages for rule in decode_page(zlib.decompress(page))]
+        allowed = apply_rules(catalogue, rules, KeyType(part.key_type), "", EMPTY_PROFILE)
+        is_paused = any(each.offer_id == offer.offer_id and each.is_paused for each in allowed.offers)
+        return is_paused or (False if len(part.pages) == part.page_count else None)
+
     offers_by_epoch = defaultdict(dict)  # An offer has one number in an epoch.
     for exchange, view in views:
         if "catalogue" not in view.lacking_sections:
             offers_by_epoch[exchange.version.epoch].update(decode_offers(view.catalogue))
     for exchange, view in views:
         for offer_id, offer in offers_by_epoch[exchange.version.epoch].items():
-            if (offer_state := exchange.reply.view.offer_state) is not None:
+            if isinstance(offer_state := exchange.reply.view.offer_state, OfferStatePart):
+                source, is_paused = "offer state", is_withdrawn(offer_state, view.catalogue, offer)
+                if is_paused is None:
+                    continue
+            elif offer_state is not None:
                 source, is_paused = "offer state", is_withheld(offer_state, offer)
             elif "catalogue" not in view.lacking_sections:
                 listed = decode_offers(view.catalogue).get(offer_id)

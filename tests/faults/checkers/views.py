@@ -44,7 +44,7 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
                 catalogue = apply_patch(catalogue or b"", zlib.decompress(patches[part.patch_tag]))
                 sections_by_tag[compute_tag(catalogue)] = catalogue
         estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
-        has_precursor, hold = bool(part or view.offer_state), getattr(exchange.request, "hold", None)
+        has_precursor, hold = bool(part or view.offer_state or view.profile), getattr(exchange.request, "hold", None)
         is_deferred = hold and hold.estimates_delay_s > min(hold.timeout_s, exchange.held_s) and not view.has_sections
         is_lacking = {
             "catalogue": has_precursor and view.lacks_catalogue,

@@ -10,6 +10,7 @@ Invariants:
 from typing import NamedTuple
 
 from fedbandit.client.offers.views import DecodedView, ReceivedCatalogue, ReceivedModel
+from fedbandit.client.offers.withholding import restrict_catalogue
 from fedbandit.learning.view.model import FORMAT_VERSION as MODEL_FORMAT
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.catalogue_formats import CATALOGUE_FORMAT, encode_catalogue
@@ -23,6 +24,7 @@ from fedbandit.protocol.view import (
     MAX_PART_BYTES,
     MIN_PART_BYTES,
     KnownSections,
+    OfferStatePart,
     PatchPart,
     Section,
     View,
@@ -30,7 +32,10 @@ from fedbandit.protocol.view import (
     Witness,
     compute_tag,
     compute_urls_tag,
+    encode_page_cursor,
+    read_page_cursor,
 )
+from fedbandit.protocol.withdrawals import KeyType, Rule, apply_rules, decode_page
 
 
 class Reception(NamedTuple):
@@ -43,7 +48,14 @@ class Reception(NamedTuple):
 class ViewReceiver:
     """Its attributes are immutable values, so a shallow copy is independent."""
 
-    def __init__(self, initial_catalogue: Catalogue, view: DecodedView | None, store_id: str = "") -> None:
+    def __init__(
+        self,
+        initial_catalogue: Catalogue,
+        view: DecodedView | None,
+        store_id: str = "",
+        allowed_catalogue: Catalogue | None = None,
+    ) -> None:
+        """`allowed_catalogue` is that of the last reception before a restart."""
         self._store_id, self._profile = store_id, EMPTY_PROFILE if view is None else view.profile
         self.decoded_byte_count = 0
         """The total size of what it has decompressed or patched, which a reply's size does not bound."""
@@ -54,7 +66,10 @@ class ViewReceiver:
         self._catalogue: ReceivedCatalogue | None = None
         self._model: ReceivedModel | None = None
         self._served, self._served_epoch = initial_catalogue.limit_to_profile(store_id, EMPTY_PROFILE), 0
-        self._allowed: Catalogue | None = None
+        self._allowed = allowed_catalogue
+        self._rules: tuple[Rule, ...] = ()
+        """Of the pages that `_offer_state_tag` counts."""
+        self._key_type = KeyType.INDEX
         self._offer_state_tag = self._patch_tag = self._patch = b""
         self._max_part_bytes = MAX_PART_BYTES
         self._awaits_estimates = False
@@ -106,14 +121,16 @@ class ViewReceiver:
             self._store_urls = view.store_urls
         if view.profile is not None and view.profile != self._profile:
             self._set_profile(view.profile)
-        if view.offer_state is not None:
+        if isinstance(view.offer_state, OfferStatePart):
+            self._receive_pages(view.offer_state)
+        elif view.offer_state is not None:
             self._allowed = apply_offer_state(self._served, self._decompress_section(view.offer_state))
             self._allowed = self._allowed.limit_to_profile(self._store_id, self._profile)
-            self._offer_state_tag = compute_tag(view.offer_state)
+            self._offer_state_tag, self._rules = compute_tag(view.offer_state), ()
         if view.catalogue is not None:
             self._catalogue = ReceivedCatalogue.decode(view.catalogue, self._store_id, self._profile)
         elif view.patch_part is not None:
-            self._receive_part(view.patch_part)
+            self._receive_part(view.patch_part, lacks_catalogue=view.lacks_catalogue)
         elif view.lacks_catalogue and view.offer_state is None:
             raise ProtocolError("the view lacks the catalogue, and has neither a part of it nor the offer state")
         if view.estimates is not None:
@@ -123,7 +140,7 @@ class ViewReceiver:
             return Reception(None, self._allowed)
         if self._catalogue is None:
             raise ProtocolError("the first view has no catalogue")
-        self._allowed = self._catalogue.catalogue
+        self._allowed, self._rules = self._catalogue.catalogue, ()
         self._offer_state_tag = self._patch_tag = self._patch = b""
         if view.lacks_estimates:
             return Reception(None, self._allowed)
@@ -141,8 +158,39 @@ class ViewReceiver:
         if self._catalogue is not None:
             self.decoded_byte_count += len(encoded := self._catalogue.section.encoded)
             self._catalogue = ReceivedCatalogue.decode(encoded, self._store_id, profile)
+        self._restrict_offers(self._apply_rules(self._rules, self._key_type))
 
-    def _receive_part(self, part: PatchPart) -> None:
+    def _receive_pages(self, part: OfferStatePart) -> None:
+        """Until the last page, what an earlier offer state has withdrawn stays so. After an error, it starts again."""
+        cursor, rules = self._offer_state_tag, self._rules if part.first_index else ()
+        self._offer_state_tag, page_count = b"", part.first_index + len(part.pages)
+        if part.first_index not in (0, read_page_cursor(cursor, part.state_tag)) or page_count > part.page_count:
+            raise ProtocolError(
+                f"{len(part.pages)} pages at index {part.first_index} do not continue the offer state "
+                f"of {part.page_count} pages"
+            )
+        max_count = self.decoded_byte_count + MAX_REPLY_BYTES
+        for page in part.pages:
+            rules += tuple(decode_page(self._decompress_section(page, max(max_count - self.decoded_byte_count, 1))))
+        self._rules, self._key_type = rules, KeyType(part.key_type)
+        allowed = self._apply_rules(rules, self._key_type)
+        if page_count == part.page_count:
+            self._allowed = allowed
+        else:
+            self._restrict_offers(allowed)
+        self._offer_state_tag = encode_page_cursor(part.state_tag, page_count)
+
+    def _apply_rules(self, rules: tuple[Rule, ...], key_type: KeyType) -> Catalogue:
+        if key_type is KeyType.INDEX and self._catalogue is not None:
+            catalogue = self._catalogue.catalogue
+        else:
+            catalogue = self._served.limit_to_profile(self._store_id, self._profile)
+        return apply_rules(catalogue, rules, key_type, self._store_id, self._profile)
+
+    def _restrict_offers(self, catalogue: Catalogue) -> None:
+        self._allowed = catalogue if self._allowed is None else restrict_catalogue(self._allowed, catalogue)
+
+    def _receive_part(self, part: PatchPart, *, lacks_catalogue: bool) -> None:
         """After an error, the next request asks for the patch from its start."""
         received = self._patch if part.offset and part.patch_tag == self._patch_tag else b""
         self._patch_tag = self._patch = b""
@@ -158,8 +206,11 @@ class ViewReceiver:
         encoded = apply_patch(base, self._decompress_section(patch))
         self.decoded_byte_count += len(encoded)
         self._catalogue = ReceivedCatalogue.decode(encoded, self._store_id, self._profile)
+        self._offer_state_tag, self._rules = b"", ()
+        if lacks_catalogue:  # The next offer state withdraws only what this catalogue allows.
+            self._restrict_offers(self._catalogue.catalogue)
 
-    def _decompress_section(self, compressed: bytes) -> bytes:
-        content = decompress_bytes(compressed, MAX_REPLY_BYTES)
+    def _decompress_section(self, compressed: bytes, max_bytes: int = MAX_REPLY_BYTES) -> bytes:
+        content = decompress_bytes(compressed, max_bytes)
         self.decoded_byte_count += len(content)
         return content

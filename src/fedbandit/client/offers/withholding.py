@@ -51,17 +51,15 @@ def restrict_catalogue(catalogue: Catalogue, latest: Catalogue) -> Catalogue:
         return catalogue
     latest_offers = {offer.offer_id: offer for offer in latest.offers}
     offers = tuple(_restrict_offer(offer, latest_offers.get(offer.offer_id)) for offer in catalogue.offers)
+    if latest.uses_existing_system and not catalogue.uses_existing_system:  # It replaces the offers that are withheld.
+        return replace(catalogue, offers=offers, uses_existing_system=True)
     return catalogue if offers == catalogue.offers else replace(catalogue, offers=offers)
 
 
 def _restrict_offer(offer: Offer, latest: Offer | None) -> Offer:
-    if latest is None or latest.is_paused or _has_new_cap(offer, latest):
+    if latest is None or latest.is_paused or offer.lacks_cap(bool(latest.print_cap), bool(latest.redemption_cap)):
         return replace(offer, is_paused=True)
     return offer.limit_serving(latest.start_s, latest.end_s, latest.max_view_age_s)
-
-
-def _has_new_cap(offer: Offer, latest: Offer) -> bool:
-    return bool((latest.print_cap and not offer.print_cap) or (latest.redemption_cap and not offer.redemption_cap))
 
 
 def is_restriction(catalogue: Catalogue, latest: Catalogue) -> bool:

@@ -112,7 +112,8 @@ class Synchronizer:
         self._is_budget_exhausted = is_budget_exhausted
         self._quotas = quotas
         self.view = view
-        self.receiver = ViewReceiver(initial_catalogue, view, store_id)
+        allowed_catalogue = None if latest_catalogue is None else latest_catalogue.catalogue
+        self.receiver = ViewReceiver(initial_catalogue, view, store_id, allowed_catalogue)
         self.latest_catalogue = latest_catalogue
         self.last_error: str | None = None
         self.is_online = False
@@ -278,7 +279,7 @@ class Synchronizer:
         if not view.has_sections:
             raise ProtocolError(f"the view {view.version} is incomplete, and has no section")
         served, latest = self.view, self.latest_catalogue
-        is_comparable = not view.lacks_catalogue and view.version.epoch == self._uploader.epoch
+        is_comparable = not view.lacks_catalogue and view.profile is None and view.version.epoch == self._uploader.epoch
         if is_comparable and served and latest and is_restriction(served.catalogue, latest.catalogue):
             self.schedule.record_recall(now_s)
             self.receiver.postpone_estimates()

@@ -78,11 +78,11 @@ async def _run_report(job_id: int, context: _Context, report: ReportRequest) -> 
 
 
 async def _encode_catalogues(machine: CoordinatorMachine) -> None:
-    """A count of the outdated stores needs the tag of each segment's catalogue, which takes 1 µs per offer."""
+    """A count of the outdated stores needs the tag of each segment's catalogue, which takes a hash of it."""
     while True:
         await asyncio.sleep(UPDATE_INTERVAL_S)
         for name in machine.state.list_populated_segments():
-            machine.state.get_segment_catalogue(name, is_holdout=False)
+            machine.state.get_segment_catalogue(name, is_holdout=False).tag  # noqa: B018
             await asyncio.sleep(ENCODING_PAUSE_S)
 
 

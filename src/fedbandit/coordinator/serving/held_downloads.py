@@ -6,7 +6,7 @@ Invariant: a ticket or a report is a function of the state after a quorum read. 
 import asyncio
 import functools
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
@@ -21,7 +21,6 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.view import KnownSections
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, GroupCommit
-from fedbandit.replication.pacing import pace_steps
 from fedbandit.server.held_downloads import MAX_REPORT_INTERVAL_S
 from fedbandit.server.hold_messages import (
     TICKET_STATUS,
@@ -33,6 +32,10 @@ from fedbandit.server.hold_messages import (
     remove_personal_fields,
 )
 from fedbandit.server.http import Respond, Response
+
+MAX_CHECK_S = 0.05
+"""Of one round, for the groups that a change may have ended."""
+MAX_CURRENT_GROUP_COUNT = 50_000
 
 
 class _GroupKey(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -78,15 +81,6 @@ def complete_ticket(ticket: HoldTicket | None, request: StoreRequest) -> Respons
     return Response(TICKET_STATUS, encode_message(msgspec.structs.replace(ticket, duration_s=duration_s)))
 
 
-def build_report(state: CoordinatorState, query: HoldQuery, waited_s: float, witness_key: bytes) -> HoldReport:
-    """A `query.revision` ahead of `state` shows a rolled-back log, which the holds' witnesses then prove."""
-    if query.revision.epoch != state.version.epoch or query.revision > get_revision(state):
-        return HoldReport(get_revision(state), waited_s, [GroupReport(b"", has_ended=True)] * len(query.groups), None)
-    groups = [_report_group(state, _decode_group(state, group), witness_key) for group in query.groups]
-    changed_ids = list_changed_store_ids(state, query.revision.settings_revision)
-    return HoldReport(get_revision(state), waited_s, groups, changed_ids)
-
-
 def list_confirmations(state: CoordinatorState, query: HoldQuery) -> dict[str, bytes]:
     """Return by store ID the catalogue's tag that each valid renewal in `query` confirms."""
     tags = {}
@@ -100,14 +94,6 @@ def list_confirmations(state: CoordinatorState, query: HoldQuery) -> dict[str, b
                 if (account.segment, account.is_holdout) == group.audience:
                     tags[account.store_id] = tag
     return tags
-
-
-async def prepare_sections(get_state: Callable[[], CoordinatorState], groups: Iterable[bytes]) -> None:
-    """Fill the caches that `build_report` uses. A segment takes milliseconds, so other work runs in between."""
-    async for group in pace_steps(groups):
-        if (key := _decode_group(state := get_state(), group)) is not None:
-            store_api.build_notice(state, key.audience, key.known)
-    store_api.resize_section_cache(get_state())
 
 
 def _decode_group(state: CoordinatorState, group: bytes) -> _GroupKey | None:
@@ -124,13 +110,60 @@ def _is_group_current(state: CoordinatorState, group: _GroupKey) -> bool:
     return is_confirmed and store_api.is_hold_valid(state, group.audience, group.known)
 
 
-def _report_group(state: CoordinatorState, group: _GroupKey | None, witness_key: bytes) -> GroupReport:
-    if group is None:
-        return GroupReport(b"", has_ended=True)
+def _report_group(state: CoordinatorState, group: _GroupKey, witness_key: bytes) -> GroupReport:
     if _is_group_current(state, group):
         return GroupReport(store_api.get_model(state, group.audience, group.known).tag)
     notice = store_api.build_notice(state, group.audience, group.known, witness_key)
     return GroupReport(b"", True, None if notice is None else encode_message(notice)[: -len(encode_message(0.0))])
+
+
+class GroupChecker:
+    """Reports each group once for all queries of a round, and defers the groups for which the round has no time.
+
+    After a change, a segment's catalogue and notice take milliseconds. A deferred group is reported as unchanged, which
+    only delays its notice: its worker asks again at once. The groups that have waited longest go first.
+    """
+
+    def __init__(self, witness_key: bytes) -> None:
+        self._witness_key = witness_key
+        self._revision: tuple[int, int] | None = None
+        self.current_groups: dict[bytes, _GroupKey] = {}
+        """Those that the present catalogues have not ended. Checking one again is quick."""
+
+    def build_reports(
+        self, state: CoordinatorState, queries: Sequence[HoldQuery], waits_s: Sequence[float]
+    ) -> Iterator[HoldReport]:
+        """A `query.revision` ahead of `state` shows a rolled-back log, which the holds' witnesses then prove."""
+        reports = self._check_groups(state, {group for query in queries for group in query.groups})
+        revision = get_revision(state)
+        for query, waited_s in zip(queries, waits_s, strict=True):
+            if query.revision.epoch != revision.epoch or query.revision > revision:
+                yield HoldReport(revision, waited_s, [GroupReport(b"", has_ended=True)] * len(query.groups), None)
+            else:
+                changed_ids = list_changed_store_ids(state, query.revision.settings_revision)
+                yield HoldReport(revision, waited_s, [reports[group] for group in query.groups], changed_ids)
+
+    def _check_groups(self, state: CoordinatorState, groups: set[bytes]) -> dict[bytes, GroupReport]:
+        revision = state.version.epoch, state.catalogue_revision
+        if revision != self._revision or len(self.current_groups) > MAX_CURRENT_GROUP_COUNT:
+            self._revision, self.current_groups = revision, {}
+        current = self.current_groups
+        keys = {group: current.get(group) or _decode_group(state, group) for group in groups}
+        reports = {group: GroupReport(b"", has_ended=True) for group, key in keys.items() if key is None}
+        valid_keys = [(group, key) for group, key in keys.items() if key is not None]
+        free_s = MAX_CHECK_S
+        for group, key in sorted(valid_keys, key=lambda each: each[1].confirmation_revision):
+            if group in current:
+                reports[group] = _report_group(state, key, self._witness_key)
+            elif free_s >= 0:
+                start_s = time.monotonic()
+                reports[group], current[group] = _report_group(state, key, self._witness_key), key
+                free_s -= time.monotonic() - start_s
+            else:
+                reports[group] = GroupReport(store_api.get_model(state, key.audience, key.known).tag)
+            if reports[group].has_ended:
+                del current[group]
+        return reports
 
 
 class HoldReporter:
@@ -145,12 +178,14 @@ class HoldReporter:
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
         self._find_refusal = find_refusal
-        self._witness_key = witness_key
         self._record_confirmations = record_confirmations
+        self._checker = GroupChecker(witness_key)
         self._queries: list[tuple[HoldQuery, Respond, float]] = []
         self._has_queries = asyncio.Event()
 
     def add_query(self, query: HoldQuery, respond: Respond) -> None:
+        if query.may_wait and not all(map(self._checker.current_groups.__contains__, query.groups)):
+            query = msgspec.structs.replace(query, may_wait=False)
         self._queries.append((query, respond, time.monotonic()))
         self._has_queries.set()
 
@@ -160,17 +195,10 @@ class HoldReporter:
             deadline_s = self._queries[0][2] + MAX_REPORT_INTERVAL_S - 2 * ROUND_INTERVAL_S
             while time.monotonic() < deadline_s and self._may_wait():
                 await asyncio.sleep(ROUND_INTERVAL_S)
-            queries, self._queries = self._queries, []
+            (queries, callbacks, arrivals_s), self._queries = zip(*self._queries, strict=True), []
             self._has_queries.clear()
-            prepared_revision = None
-            if self._find_refusal() is None:
-                prepared_revision = self._machine.state.catalogue_revision
-                groups = {group for query, _, _ in queries for group in query.groups}
-                await prepare_sections(lambda: self._machine.state, groups)
-            for query, respond, arrival_s in queries:
-                waited_s = time.monotonic() - arrival_s
-                callback = functools.partial(self._send_report, query, respond, arrival_s, waited_s, prepared_revision)
-                self._group_commit.enqueue(None, callback)
+            waits_s = [time.monotonic() - arrival_s for arrival_s in arrivals_s]
+            self._group_commit.enqueue(None, functools.partial(self._send_reports, queries, callbacks, waits_s))
 
     def _may_wait(self) -> bool:
         if self._find_refusal() is not None:
@@ -178,21 +206,15 @@ class HoldReporter:
         revision = get_revision(self._machine.state)
         return all(query.may_wait and query.revision == revision for query, _, _ in self._queries)
 
-    def _send_report(
-        self,
-        query: HoldQuery,
-        respond: Respond,
-        arrival_s: float,
-        waited_s: float,
-        prepared_revision: int | None,
-        is_confirmed: bool,
+    def _send_reports(
+        self, queries: Sequence[HoldQuery], callbacks: Sequence[Respond], waits_s: Sequence[float], is_confirmed: bool
     ) -> None:
         if (refusal := self._find_refusal()) is not None or not is_confirmed:
-            respond(refusal or store_api.UNAVAILABLE_RESPONSE)
-        elif query.may_wait and self._machine.state.catalogue_revision != prepared_revision:  # At most once.
-            self._queries.append((msgspec.structs.replace(query, may_wait=False), respond, arrival_s))
-            self._has_queries.set()
-        else:
-            self._record_confirmations(list_confirmations(self._machine.state, query))
-            report = build_report(self._machine.state, query, waited_s, self._witness_key)
+            for respond in callbacks:
+                respond(refusal or store_api.UNAVAILABLE_RESPONSE)
+            return
+        state = self._machine.state
+        for query in queries:
+            self._record_confirmations(list_confirmations(state, query))
+        for respond, report in zip(callbacks, self._checker.build_reports(state, queries, waits_s), strict=True):
             respond(Response(TICKET_STATUS, encode_message(report)))

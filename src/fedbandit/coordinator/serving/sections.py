@@ -6,29 +6,26 @@ Invariants:
 - A store that may serve a recalled offer learns that before it receives anything large.
 """
 
-import zlib
-from collections import OrderedDict
-from collections.abc import Hashable, Iterable
+import bisect
+import itertools
 from typing import NamedTuple
 
 import msgspec
 
-from fedbandit.protocol.catalogue_formats import (
-    CATALOGUE_FORMAT,
-    WHOLE_CATALOGUE_FORMAT,
-    convert_catalogue,
-    decode_catalogue,
-)
+from fedbandit.coordinator.serving.offer_states import OfferStateBuilder
+from fedbandit.coordinator.serving.section_caches import BaseCatalogues, GenerationalCache
+from fedbandit.coordinator.state.store_catalogues import StoreCatalogue
+from fedbandit.protocol.catalogue_formats import WHOLE_CATALOGUE_FORMAT, WHOLE_STATE_FORMAT
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.offer_state import apply_offer_state, encode_offer_state
-from fedbandit.protocol.patches import compute_patch, decode_changed_offers
-from fedbandit.protocol.view import KnownSections, PatchPart, Section
+from fedbandit.protocol.patches import compress_chunks, compute_patch, deflate_chunk
+from fedbandit.protocol.view import MAX_PART_BYTES, KnownSections, OfferStatePart, PatchPart, Section, compute_tag
+from fedbandit.protocol.withdrawals import KeyType
 
 MAX_CACHE_BYTES = 32 * 1024 * 1024
-COPIES_PER_CATALOGUE = 4
-"""The current one and its predecessor, each in two formats."""
-ENTRY_OVERHEAD_BYTES = 400
+"""For earlier catalogues, and again for patches and offer states."""
+RESERVED_COPY_COUNT = 4
+"""The cache may grow by so many copies of each current catalogue: two patches, with their uncompressed chunks."""
 MAX_HELD_RECALL_BYTES = 600
 """Of sections. With the rest of the reply and its headers, a recall to a held download stays below 1 kB."""
 MAX_POLLED_RECALL_BYTES = 8_000
@@ -41,7 +38,7 @@ class ReplySections(NamedTuple):
 
     catalogue: bytes | None = None
     estimates: bytes | None = None
-    offer_state: bytes | None = None
+    offer_state: OfferStatePart | bytes | None = None
     patch_part: PatchPart | None = None
     lacks_catalogue: bool = False
     lacks_estimates: bool = False
@@ -51,25 +48,31 @@ class _ModelHeader(msgspec.Struct, array_like=True):
     format_version: int
 
 
+class _Patch(NamedTuple):
+    """It is compressed, and shares pieces with other patches."""
+
+    tag: bytes
+    pieces: list[bytes]
+    starts: list[int]
+    """Of each piece, and then the length."""
+
+    def read_part(self, offset: int, max_bytes: int) -> PatchPart:
+        first, end = bisect.bisect(self.starts, offset) - 1, bisect.bisect_left(self.starts, offset + max_bytes)
+        data = b"".join(self.pieces[first:end])[offset - self.starts[first] :][:max_bytes]
+        return PatchPart(self.tag, self.starts[-1], offset, data)
+
+
 class SectionCache:
-    """Evicts the least recently used entries beyond `max_bytes` and the space for the current catalogues."""
-
     def __init__(self, max_bytes: int = MAX_CACHE_BYTES) -> None:
-        self._max_bytes = max_bytes
-        self._byte_count = self._reserved_bytes = 0
-        self._sections: OrderedDict[Hashable, Section] = OrderedDict()
+        self._bases, self._cache = BaseCatalogues(max_bytes), GenerationalCache(max_bytes)
+        self._offer_states = OfferStateBuilder(self._cache)
 
-    def fit_catalogues(self, catalogues: Iterable[Section]) -> None:
-        """Every report reads all current `catalogues` in turn, so with less space, each would evict the next."""
-        self._reserved_bytes = COPIES_PER_CATALOGUE * sum({each.tag: len(each.encoded) for each in catalogues}.values())
-
-    def convert_catalogue(self, catalogue: Section, known: KnownSections) -> Section:
-        """Return `catalogue` in the store's format, and retain it as a base for later patches."""
-        catalogue_format = min(known.catalogue_format, CATALOGUE_FORMAT)
-        if catalogue_format == CATALOGUE_FORMAT:
-            return self._find_section(catalogue.tag) or self._add_section(catalogue.tag, catalogue)
-        key = ("format", catalogue_format, catalogue.tag)
-        return self._find_section(key) or self._add_bytes(key, convert_catalogue(catalogue.encoded, catalogue_format))
+    def retain_catalogue(self, catalogue: StoreCatalogue) -> None:
+        """Keep the current `catalogue` as a base for later patches."""
+        if self._bases.find_catalogue(catalogue.tag) is not catalogue:
+            if self._bases.add_catalogue(catalogue):
+                self._cache.start_generation()
+            self._cache.reserved_bytes += RESERVED_COPY_COUNT * sum(map(len, catalogue.list_items()))
 
     def convert_model(self, model: Section, known: KnownSections) -> Section:
         """A store that cannot decode `model` gets only its format version, reports that, and learns alone."""
@@ -78,86 +81,90 @@ class SectionCache:
         return Section.from_bytes(encode_message(_ModelHeader(model_format)))
 
     def select_sections(
-        self, known: KnownSections, catalogue: Section, model: Section, epoch: int, *, is_held: bool
+        self, known: KnownSections, catalogue: StoreCatalogue, model: Section, epoch: int, *, is_held: bool
     ) -> ReplySections:
-        """`catalogue` and `model` are in the store's formats."""
+        """`model` is in the store's format."""
         estimates = None if known.estimates_tag == model.tag else model.encoded
-        if known.catalogue_tag == catalogue.tag:
+        if known.catalogue_tag == get_catalogue_tag(catalogue, known):
             return ReplySections(None, estimates)
         if known.catalogue_format == WHOLE_CATALOGUE_FORMAT:
-            return ReplySections(catalogue.encoded, estimates)
+            return ReplySections(catalogue.encode_format_1(), estimates)
         patch, offset, is_current = self._select_patch(known, catalogue)
-        remaining_bytes, max_bytes = len(patch.encoded) - offset, known.max_part_bytes
+        remaining_bytes, max_bytes = patch.starts[-1] - offset, known.max_part_bytes
         recall_bytes = min(max_bytes, MAX_HELD_RECALL_BYTES if is_held else MAX_POLLED_RECALL_BYTES)
         is_small = is_current and remaining_bytes + len(estimates or b"") <= recall_bytes
-        if known.served_epoch is not None and not is_small:
-            state = self._encode_offer_state(catalogue, is_by_number=known.served_epoch == epoch)
-            if state.tag != known.offer_state_tag:
-                max_bytes = min(max_bytes, max(recall_bytes, len(state.encoded)))
-                if not is_current or remaining_bytes > max_bytes:
-                    return ReplySections(None, None, state.encoded, None, True, estimates is not None)
-        part = PatchPart(patch.tag, len(patch.encoded), offset, patch.encoded[offset : offset + max_bytes])
+        if not is_small and (state := self._select_offer_state(known, catalogue, epoch, recall_bytes)) is not None:
+            state_bytes = len(state) if isinstance(state, bytes) else sum(map(len, state.pages))
+            max_bytes = min(max_bytes, max(recall_bytes, state_bytes))
+            if not is_current or remaining_bytes > max_bytes:
+                return ReplySections(None, None, state, None, True, estimates is not None)
+        part = patch.read_part(offset, max_bytes)
         lacks_catalogue = not is_current or remaining_bytes > max_bytes
         has_space = known.awaits_estimates or remaining_bytes + len(estimates or b"") <= max_bytes
         if estimates is not None and (lacks_catalogue or not has_space):
             return ReplySections(None, None, None, part, lacks_catalogue, True)
         return ReplySections(None, estimates, None, part, lacks_catalogue)
 
-    def select_notice(self, known: KnownSections, catalogue: Section, epoch: int) -> ReplySections | None:
+    def select_notice(self, known: KnownSections, catalogue: StoreCatalogue, epoch: int) -> ReplySections | None:
         """Return None unless `catalogue` may withhold an offer, and the store takes it without a model."""
         if known.catalogue_format == WHOLE_CATALOGUE_FORMAT:
             return None
-        if (base := self._find_section(known.catalogue_tag)) and not self._withholds_offers(base, catalogue):
+        base = self._bases.find_catalogue(known.catalogue_tag)
+        if base is not None and not self._offer_states.compare_catalogues(base, catalogue).pages:
             return None
         known = msgspec.structs.replace(known, estimates_tag=EMPTY_SECTION.tag)
         sections = self.select_sections(known, catalogue, EMPTY_SECTION, epoch, is_held=True)
         return sections._replace(lacks_estimates=True)
 
-    def _select_patch(self, known: KnownSections, catalogue: Section) -> tuple[Section, int, bool]:
+    def _select_offer_state(
+        self, known: KnownSections, catalogue: StoreCatalogue, epoch: int, recall_bytes: int
+    ) -> OfferStatePart | bytes | None:
+        """Return None if the store lacks nothing of it."""
+        if known.served_epoch is None:
+            return None
+        is_by_number = known.served_epoch == epoch
+        if known.catalogue_format == WHOLE_STATE_FORMAT:
+            whole = self._offer_states.encode_format_2(catalogue, is_by_number=is_by_number)
+            is_too_large = known.max_part_bytes < min(len(whole.encoded), MAX_PART_BYTES)  # The patch has parts.
+            return None if is_too_large or whole.tag == known.offer_state_tag else whole.encoded
+        if (base := self._bases.find_catalogue(known.catalogue_tag)) is not None:
+            state = self._offer_states.compare_catalogues(base, catalogue)
+        else:
+            key_type = KeyType.NUMBER if is_by_number else KeyType.ID_HASH
+            state = self._offer_states.describe_catalogue(catalogue, key_type)
+        return state.select_part(known.offer_state_tag, recall_bytes, known.max_part_bytes)
+
+    def _select_patch(self, known: KnownSections, catalogue: StoreCatalogue) -> tuple[_Patch, int, bool]:
         """Return the patch, the offset from which the store lacks it, and whether its result is `catalogue`.
 
         A store finishes the patch that it has begun, or frequent changes would restart a slow download for ever.
         """
-        base = self._find_section(known.catalogue_tag) or EMPTY_SECTION
-        key = ("patch", base.tag, catalogue.tag)
-        begun = self._find_section(("begun", known.patch_tag))
-        patch = self._find_section(key)
-        if begun is not None and known.patch_offset < len(begun.encoded):
-            return begun, known.patch_offset, patch is not None and patch.tag == begun.tag
-        patch = patch or self._add_bytes(key, zlib.compress(compute_patch(base.encoded, catalogue.encoded)))
-        if self._find_section(("begun", patch.tag)) is None:
-            self._add_section(("begun", patch.tag), patch)
-        is_begun = known.patch_tag == patch.tag and known.patch_offset < len(patch.encoded)
+        base = self._bases.find_catalogue(known.catalogue_tag)
+        key = ("patch", base and base.tag, catalogue.tag)
+        begun: _Patch | None = self._cache.find_value(("begun", known.patch_tag))
+        if begun is not None and known.patch_offset < begun.starts[-1]:
+            current = self._cache.find_value(key)
+            return begun, known.patch_offset, current is not None and current.tag == begun.tag
+        patch = self._cache.ensure_value(key, lambda: self._build_patch(base, catalogue))
+        self._cache.ensure_value(("begun", patch.tag), lambda: (patch, 0))
+        is_begun = known.patch_tag == patch.tag and known.patch_offset < patch.starts[-1]
         return patch, known.patch_offset if is_begun else 0, True
 
-    def _withholds_offers(self, base: Section, catalogue: Section) -> bool:
-        key = ("withholds", base.tag, catalogue.tag)
-        if (result := self._find_section(key)) is None:
-            old, new = decode_changed_offers(base.encoded, catalogue.encoded)
-            allowed = apply_offer_state(old, encode_offer_state(new, is_by_number=True))
-            result = self._add_bytes(key, bytes([allowed != old]))
-        return any(result.encoded)
+    def _build_patch(self, base: StoreCatalogue | None, catalogue: StoreCatalogue) -> tuple[_Patch, int]:
+        """Also return its bytes outside the shared chunks."""
 
-    def _encode_offer_state(self, catalogue: Section, *, is_by_number: bool) -> Section:
-        key = ("offer state", is_by_number, catalogue.tag)
-        return self._find_section(key) or self._add_bytes(
-            key, zlib.compress(encode_offer_state(decode_catalogue(catalogue.encoded), is_by_number=is_by_number))
-        )
+        def deflate_once(chunk: bytes) -> bytes:
+            return self._cache.ensure_value(chunk, lambda: (piece := deflate_chunk(chunk), len(chunk) + len(piece)))
 
-    def _find_section(self, key: Hashable) -> Section | None:
-        if (section := self._sections.get(key)) is not None:
-            self._sections.move_to_end(key)
-        return section
+        chunks = compute_patch(base.list_items() if base else (), catalogue.list_items(), catalogue.tag)
+        pieces = compress_chunks(chunks, deflate_once)
+        starts = list(itertools.accumulate(map(len, pieces), initial=0))
+        return _Patch(compute_tag(b"".join(pieces)), pieces, starts), len(pieces[0]) + 48 * len(pieces)
 
-    def _add_bytes(self, key: Hashable, encoded: bytes) -> Section:
-        return self._add_section(key, Section.from_bytes(encoded))
 
-    def _add_section(self, key: Hashable, section: Section) -> Section:
-        self._sections[key] = section
-        self._byte_count += len(section.encoded) + ENTRY_OVERHEAD_BYTES
-        while self._byte_count > self._max_bytes + self._reserved_bytes:
-            self._byte_count -= len(self._sections.popitem(last=False)[1].encoded) + ENTRY_OVERHEAD_BYTES
-        return section
+def get_catalogue_tag(catalogue: StoreCatalogue, known: KnownSections) -> bytes:
+    """Return that of `catalogue` in the store's format."""
+    return catalogue.format_1_tag if known.catalogue_format == WHOLE_CATALOGUE_FORMAT else catalogue.tag
 
 
 def _read_model_format(model: Section) -> int:

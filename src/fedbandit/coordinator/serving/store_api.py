@@ -10,12 +10,19 @@ import msgspec
 from fedbandit.coordinator.caps.records import ClaimQuotas
 from fedbandit.coordinator.caps.serving import build_quota_grant, has_current_quotas
 from fedbandit.coordinator.caps.transitions import check_claim
-from fedbandit.coordinator.serving.sections import EMPTY_SECTION, ReplySections, SectionCache
+from fedbandit.coordinator.serving.sections import (
+    EMPTY_SECTION,
+    MAX_HELD_RECALL_BYTES,
+    ReplySections,
+    SectionCache,
+    get_catalogue_tag,
+)
 from fedbandit.coordinator.serving.witnesses import build_witness
 from fedbandit.coordinator.state.accounts import Account, RetainedGrant
 from fedbandit.coordinator.state.commands import ContactUpdate, Merge, Resend, Reserve
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.logged_time import to_milliseconds
+from fedbandit.coordinator.state.store_catalogues import StoreCatalogue
 from fedbandit.coordinator.state.uploads import (
     UNAUTHENTICATED,
     CheckResult,
@@ -32,7 +39,16 @@ from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, compute_profile_tag
-from fedbandit.protocol.view import Checksum, KnownSections, Section, View, Witness, compute_checksum, compute_urls_tag
+from fedbandit.protocol.view import (
+    MAX_PART_BYTES,
+    Checksum,
+    KnownSections,
+    Section,
+    View,
+    Witness,
+    compute_checksum,
+    compute_urls_tag,
+)
 from fedbandit.server.http import UNAVAILABLE, RequestParser, Response, encode_refusal
 from fedbandit.server.shared_ranges import mark_larger_section
 
@@ -209,8 +225,7 @@ def build_contact_update(
     """A reply can be lost, so only the store's next request confirms the catalogue in it."""
     if (known := request.known) is None or request.has_waited:
         return None
-    is_current = known.catalogue_tag == get_catalogue(state, account, known).tag
-    is_current = is_current and has_current_profile(account, known.profile_tag)
+    is_current = has_current_catalogue(state, account, known) and has_current_profile(account, known.profile_tag)
     tag = state.get_store_catalogue(account).tag if is_current else b""
     if not is_served:
         return ContactUpdate(False, tag, request.is_budget_exhausted)
@@ -225,17 +240,16 @@ def is_hold_valid(state: CoordinatorState, audience: Audience | Account, known: 
     """Return whether the store lacks at most the model."""
     is_time_current = known.time_correction_number in (None, state.logged_time.correction_number)
     is_current = is_time_current and has_current_quotas(state, known)
-    return is_current and known.catalogue_tag == get_catalogue(state, audience, known).tag
+    return is_current and has_current_catalogue(state, audience, known)
 
 
 def build_notice(
     state: CoordinatorState, audience: Audience, known: KnownSections, witness_key: bytes = b""
 ) -> messages.ViewReply | None:
     """Return the reply that brings a recall to every held download with `audience` and `known`, if there is one."""
-    catalogue = get_catalogue(state, audience, known)
-    if known.catalogue_tag == catalogue.tag:
+    if has_current_catalogue(state, audience, known):
         return None
-    if (sections := _section_cache.select_notice(known, catalogue, state.version.epoch)) is None:
+    if (sections := _section_cache.select_notice(known, get_catalogue(state, audience), state.version.epoch)) is None:
         return None
     return messages.ViewReply(
         _assemble_view(state, sections, Checksum(), build_witness(state, None, witness_key)), None
@@ -285,13 +299,14 @@ def _build_acknowledgement(grant: RetainedGrant) -> messages.Acknowledgement:
     return messages.Acknowledgement(grant.sequence, grant.digest, grant.merged_version)
 
 
-def get_catalogue(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> Section:
-    """Return the store's catalogue, in a format that it decodes."""
-    return _section_cache.convert_catalogue(state.get_segment_catalogue(audience.segment, audience.is_holdout), known)
+def get_catalogue(state: CoordinatorState, audience: Audience | Account) -> StoreCatalogue:
+    catalogue = state.get_segment_catalogue(audience.segment, audience.is_holdout)
+    _section_cache.retain_catalogue(catalogue)
+    return catalogue
 
 
-def resize_section_cache(state: CoordinatorState) -> None:
-    _section_cache.fit_catalogues(state.store_catalogues.values())
+def has_current_catalogue(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> bool:
+    return known.catalogue_tag == get_catalogue_tag(get_catalogue(state, audience), known)
 
 
 def get_model(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> Section:
@@ -303,24 +318,29 @@ def get_model(state: CoordinatorState, audience: Audience | Account, known: Know
 def build_view(state: CoordinatorState, account: Account, request: StoreRequest, witness_key: bytes) -> View:
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
-    catalogue, model = get_catalogue(state, account, known), get_model(state, account, known)
+    catalogue, model = get_catalogue(state, account), get_model(state, account, known)
     profile = None if has_current_profile(account, known.profile_tag) else account.profile or EMPTY_PROFILE
     needs_complete_view = profile is not None or not has_current_quotas(state, known)
-    if request.held_s < request.estimates_delay_s and known.catalogue_tag == catalogue.tag and not needs_complete_view:
+    has_catalogue = known.catalogue_tag == get_catalogue_tag(catalogue, known)
+    if request.held_s < request.estimates_delay_s and has_catalogue and not needs_complete_view:
         sections = ReplySections(lacks_estimates=known.estimates_tag != model.tag)
     else:
         sections = _section_cache.select_sections(known, catalogue, model, state.version.epoch, is_held=request.is_held)
+    has_new_profile = profile is not None and bool(known.served_epoch)  # It can withdraw offers, like a patch.
+    if has_new_profile and len(sections.estimates or b"") > MAX_HELD_RECALL_BYTES:
+        sections = sections._replace(estimates=None, lacks_estimates=True)
+    must_be_small = known.max_part_bytes < MAX_PART_BYTES and (has_new_profile or not has_catalogue)
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     for name in account.past_segments:
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
     urls, urls_tag = _encode_store_urls(state.list_store_urls())
     witness = build_witness(state, account, witness_key)
-    view = _assemble_view(
-        state, sections, checksum, witness, None if known.urls_tag in (None, urls_tag) else urls, profile
-    )
+    omits_urls = known.urls_tag in (None, urls_tag) or (must_be_small and len(urls) > MAX_HELD_RECALL_BYTES)
+    view = _assemble_view(state, sections, checksum, witness, None if omits_urls else urls, profile)
     if has_current_quotas(state, known) or sections.lacks_catalogue or sections.lacks_estimates:
         return view
-    grant = build_quota_grant(state, account.index, known) if type(request.command) is ClaimQuotas else None
+    takes_grant = type(request.command) is ClaimQuotas and not must_be_small
+    grant = build_quota_grant(state, account.index, known) if takes_grant else None
     return msgspec.structs.replace(view, quota_grant=grant, lacks_quotas=grant is None)
 
 

@@ -25,10 +25,10 @@ from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.offer_archive import OfferArchive
 from fedbandit.coordinator.state.row_buffer import MAX_BUFFERED_ROW_COUNT, MAX_BUFFERED_SUM_BYTES, RowBuffer
 from fedbandit.coordinator.state.served_shares import StoreIndex
+from fedbandit.coordinator.state.store_catalogues import CatalogueEncoder, StoreCatalogue
 from fedbandit.coordinator.users.records import Session, UserRecord
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
-from fedbandit.protocol.catalogue_formats import encode_catalogue
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Ledger
 from fedbandit.protocol.own_budget import OwnBudget
@@ -40,6 +40,9 @@ from fedbandit.replication.state_machine import FIRST_CLUSTER_VERSION, FORMAT_VE
 EMPTY_ESTIMATES = Section.from_bytes(b"")
 MAX_SEQUENCE_BOUND = 2**30
 RETAINED_REVISION_COUNT = 1_024
+
+_catalogue_encoder = CatalogueEncoder()
+"""Its results depend only on its arguments, so every state in this process can share it."""
 
 if TYPE_CHECKING:
     _Accounts = AccountTable
@@ -296,7 +299,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     flushed_evidence: bytearray = msgspec.field(default_factory=bytearray, name="evidence")
     row_buffer: RowBuffer = msgspec.field(default_factory=RowBuffer)
     """The rows that `flushed_evidence` and the segments' `flushed_totals` lack. The checksums include them."""
-    store_catalogues: dict[tuple[str, bool], Section] = {}
+    store_catalogues: dict[tuple[str, bool], Any] = {}
     """The cache of `get_store_catalogue`."""
     store_index: Any = None
     """The cache of `get_store_index`."""
@@ -368,17 +371,19 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         """Whether the aggregator may hold batches that an earlier epoch merged, and this one has not."""
         return self.aggregation.replayed_epoch < self.version.epoch
 
-    def get_store_catalogue(self, account: Account) -> Section:
+    def get_store_catalogue(self, account: Account) -> StoreCatalogue:
         return self.get_segment_catalogue(account.segment, account.is_holdout)
 
-    def get_segment_catalogue(self, segment_name: str, is_holdout: bool) -> Section:
-        key = (segment_name, is_holdout)
-        if key not in self.store_catalogues:
-            catalogue = self.catalogue.limit_to_store(segment_name, self.holdout_offer_ids if is_holdout else None)
-            if is_holdout and uses_existing_system(self.holdout_design):
-                catalogue = catalogue.limit_to_existing_system()
-            self.store_catalogues[key] = Section.from_bytes(encode_catalogue(catalogue))
-        return self.store_catalogues[key]
+    def get_segment_catalogue(self, segment_name: str, is_holdout: bool) -> StoreCatalogue:
+        catalogue: StoreCatalogue | None = self.store_catalogues.get((segment_name, is_holdout))
+        if catalogue is None:
+            catalogue = self.store_catalogues[segment_name, is_holdout] = _catalogue_encoder.encode_for_store(
+                self.catalogue,
+                segment_name,
+                self.holdout_offer_ids if is_holdout else None,
+                is_holdout and uses_existing_system(self.holdout_design),
+            )
+        return catalogue
 
     def get_store_index(self) -> StoreIndex:
         if self.store_index is None or self.store_index.is_mostly_unused:

@@ -1,0 +1,83 @@
+"""The memory of `SectionCache`. An eviction costs only time, or bytes on a store's link."""
+
+from collections import OrderedDict
+from collections.abc import Callable, Hashable
+from typing import Any, TypeVar
+
+from fedbandit.coordinator.state.store_catalogues import EncodedOffers, StoreCatalogue
+
+ENTRY_OVERHEAD_BYTES = 400
+
+T = TypeVar("T")
+
+
+class BaseCatalogues:
+    """The catalogues that stores can hold, by tag. Beyond `max_bytes` it evicts the oldest, except the last two."""
+
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
+        self._catalogues: dict[bytes, StoreCatalogue] = {}
+        self._tags: dict[EncodedOffers, list[bytes]] = {}
+        self.find_catalogue = self._catalogues.get
+
+    def add_catalogue(self, catalogue: StoreCatalogue) -> bool:
+        """Return whether it is the first with its `offers`."""
+        is_first = catalogue.offers not in self._tags
+        self._catalogues[catalogue.tag] = catalogue
+        self._tags.setdefault(catalogue.offers, []).append(catalogue.tag)
+        if is_first:
+            self._evict_catalogues()
+        return is_first
+
+    def _evict_catalogues(self) -> None:
+        sizes = [offers.byte_count + len(tags) * ENTRY_OVERHEAD_BYTES for offers, tags in self._tags.items()]
+        excess_bytes = sum(sizes) - self._max_bytes
+        for offers, size in zip(list(self._tags)[:-2], sizes, strict=False):
+            if excess_bytes <= 0:
+                return
+            excess_bytes -= size
+            for tag in self._tags.pop(offers):
+                if tag in self._catalogues and self._catalogues[tag].offers is offers:
+                    del self._catalogues[tag]
+
+
+class GenerationalCache:
+    """Evicts the least recently used values beyond `max_bytes`, but those of this generation only beyond the reserve.
+
+    Stores of all segments ask in turn, so in less space than their patches take, each would evict the next.
+    """
+
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
+        self._byte_count = self._generation = self.reserved_bytes = 0
+        self._entries: OrderedDict[Hashable, tuple[Any, int, int]] = OrderedDict()
+        """A value, its bytes, and the generation of its last use."""
+
+    def start_generation(self) -> None:
+        self._generation, self.reserved_bytes = self._generation + 1, 0
+
+    def find_value(self, key: Hashable) -> Any:
+        if (entry := self._entries.get(key)) is None:
+            return None
+        self._entries.move_to_end(key)
+        if entry[2] != self._generation:
+            self._entries[key] = *entry[:2], self._generation
+        return entry[0]
+
+    def ensure_value(self, key: Hashable, compute_value: Callable[[], tuple[T, int]]) -> T:
+        """`compute_value` also returns the value's bytes."""
+        value: T | None = self.find_value(key)
+        if value is None:
+            value, byte_count = compute_value()
+            self._entries[key] = value, byte_count + ENTRY_OVERHEAD_BYTES, self._generation
+            self._byte_count += byte_count + ENTRY_OVERHEAD_BYTES
+            self._evict_values()
+        return value
+
+    def _evict_values(self) -> None:
+        while self._byte_count > self._max_bytes:
+            _, byte_count, generation = next(iter(self._entries.values()))
+            if generation == self._generation and self._byte_count <= self._max_bytes + self.reserved_bytes:
+                return
+            self._entries.popitem(last=False)
+            self._byte_count -= byte_count
