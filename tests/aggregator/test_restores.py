@@ -93,7 +93,7 @@ def test_backup_of_any_age_recovers_the_same_noised_totals(backup_index, has_rel
         backups.append(coordinator.create_backup())
         is_released = has_released_batches and sequence < 4
         with mock.patch.object(
-            batches, "_build_checkpoint", (lambda _: None) if is_released else batches._build_checkpoint
+            batches, "build_checkpoint", (lambda *_: None) if is_released else batches.build_checkpoint
         ):
             InMemoryDriver(coordinator, aggregator, add_noise).run_steps()
     expected = get_totals(coordinator)

@@ -17,6 +17,8 @@ RANGE_PATH = "/v2/cohorts/range"
 MAX_BATCH_INCREMENT_COUNT = 2_000
 MAX_BATCH_ROW_COUNT = 20_000
 """A row is one offer of one increment."""
+MAX_BATCH_BYTES = 40 * 1024 * 1024
+"""Of a reply. That repeats the memo of a request, which has at most 32 MiB, so every stored batch can be read."""
 
 
 class AggregatorLink(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -71,7 +73,7 @@ class BatchRequest(Message, frozen=True):
     memo: bytes = b""
     """Opaque to the aggregator, which stores it with the batch."""
     is_checkpoint: bool = False
-    """Whether `memo` also holds the totals of the batches since the first checkpoint, which can then be deleted."""
+    """Whether `memo` also holds the totals since the first checkpoint, or the first part of them."""
 
     def __post_init__(self) -> None:
         members = self.list_members()

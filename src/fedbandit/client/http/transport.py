@@ -21,7 +21,7 @@ from typing import Any, Protocol, cast, runtime_checkable
 from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
 from fedbandit.client.http.https_connection import RECEIVE_BYTES, HttpsConnection
 from fedbandit.client.sync.failover import ReturnSchedule
-from fedbandit.protocol.aggregation import AggregatorLink
+from fedbandit.protocol.aggregation import MAX_BATCH_BYTES, AggregatorLink
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError
 from fedbandit.protocol.limits import MAX_REPLY_BYTES
 from fedbandit.protocol.messages import HEARTBEAT, STREAMED_STATUS_BYTES, UPLOAD_PATH
@@ -226,7 +226,8 @@ class HttpsTransport:
     def _read_reply(
         self, connection: HttpsConnection, timeout_s: float, on_wait: Callable[[], int | None]
     ) -> tuple[int, bytes]:
-        reader = _ReplyReader(connection, timeout_s + 2 * self._link_times.round_trip_s, on_wait)
+        max_bytes = MAX_REPLY_BYTES if self._is_store else MAX_BATCH_BYTES
+        reader = _ReplyReader(connection, timeout_s + 2 * self._link_times.round_trip_s, max_bytes, on_wait)
         response = http.client.HTTPResponse(cast(socket.socket, reader))
         response.begin()
         body = b"".join(iter(functools.partial(response.read, io.DEFAULT_BUFFER_SIZE), b""))
@@ -287,12 +288,14 @@ def _wait_for_connections(connections: Iterable[HttpsConnection], timeout_s: flo
 class _ReplyReader(io.RawIOBase):
     """The part of a socket that `HTTPResponse` uses. The size limit includes headers and chunk framing."""
 
-    def __init__(self, connection: HttpsConnection, timeout_s: float, on_wait: Callable[[], int | None]) -> None:
+    def __init__(
+        self, connection: HttpsConnection, timeout_s: float, max_bytes: int, on_wait: Callable[[], int | None]
+    ) -> None:
         assert connection.socket is not None
         self._socket = connection.socket
         self._socket.settimeout(POLL_INTERVAL_S)
         self._reply_start = io.BytesIO(connection.reply_start or b"")
-        self._timeout_s = timeout_s
+        self._timeout_s, self._max_bytes = timeout_s, max_bytes
         self._on_wait = on_wait
         self._end_s = time.monotonic() + REPLY_TIMEOUT_COUNT * timeout_s
         self._byte_count = 0
@@ -306,8 +309,8 @@ class _ReplyReader(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         byte_count = self._reply_start.readinto(buffer) or self._receive_into(buffer)
         self._byte_count += byte_count
-        if self._byte_count > MAX_REPLY_BYTES:
-            raise TransportError(f"the reply exceeds {MAX_REPLY_BYTES} bytes")
+        if self._byte_count > self._max_bytes:
+            raise TransportError(f"the reply exceeds {self._max_bytes} bytes")
         return byte_count
 
     def _receive_into(self, buffer: Any) -> int:

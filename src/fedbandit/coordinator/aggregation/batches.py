@@ -18,9 +18,10 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
+from fedbandit.coordinator.aggregation.checkpoints import build_checkpoint, is_first_part
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.commands import Cohort, CohortRow, DropIncrements, MergeCohorts
-from fedbandit.coordinator.state.coordinator_state import Aggregation, CoordinatorState, PendingIncrement
+from fedbandit.coordinator.state.commands import Checkpoint, Cohort, CohortRow, DropIncrements, MergeCohorts
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState, PendingIncrement
 from fedbandit.coordinator.state.evidence import MAX_EVIDENCE_ROW_COUNT
 from fedbandit.learning.demand.cohorts import pool_cohort_rows
 from fedbandit.learning.estimation.evidence import create_evidence_table
@@ -31,14 +32,11 @@ from fedbandit.privacy.noise import Draws, Sampler
 from fedbandit.protocol.aggregation import BatchReply, BatchRequest, CohortMember, MaskTerms, RangeReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
-from fedbandit.protocol.view import TotalsRow
 
 NONCE_BYTES = 12
 MAX_COHORT_DECISION_COUNT = 2**30
 CHECKPOINT_INTERVAL_ROW_COUNT = MAX_EVIDENCE_ROW_COUNT
 """The aggregator retains one to two intervals, so a replay that starts at a checkpoint can fill the evidence table."""
-MAX_CHECKPOINT_ROW_COUNT = 50_000
-"""The reply repeats the memo, and must stay within `MAX_REPLY_BYTES`."""
 
 
 class _Memo(msgspec.Struct, frozen=True, array_like=True):
@@ -46,7 +44,7 @@ class _Memo(msgspec.Struct, frozen=True, array_like=True):
 
     previous_id: bytes
     cohorts: list[Cohort]
-    checkpoint: dict[str, list[TotalsRow]] | None = None
+    checkpoint: Checkpoint | None = None
 
 
 @dataclass(frozen=True)
@@ -56,7 +54,7 @@ class ClosedBatch:
     number: int
     cohorts: Sequence[Sequence[tuple[Account, PendingIncrement]]] = ()
     previous_memo_id: bytes = b""
-    checkpoint: dict[str, list[TotalsRow]] | None = None
+    checkpoint: Checkpoint | None = None
 
     @classmethod
     def from_state(cls, state: CoordinatorState) -> "ClosedBatch":
@@ -66,18 +64,8 @@ class ClosedBatch:
             aggregation.batch_count + 1,
             [[(state.accounts[pending.merge.store_id], pending) for pending in cohort] for cohort in cohorts],
             aggregation.last_memo_id,
-            _build_checkpoint(aggregation),
+            build_checkpoint(state, CHECKPOINT_INTERVAL_ROW_COUNT),
         )
-
-
-def _build_checkpoint(aggregation: Aggregation) -> dict[str, list[TotalsRow]] | None:
-    """Return None unless one is due."""
-    if aggregation.totals is None:
-        return {}
-    is_due = aggregation.row_count_since_checkpoint >= CHECKPOINT_INTERVAL_ROW_COUNT
-    if not is_due or sum(map(len, aggregation.totals.values())) > MAX_CHECKPOINT_ROW_COUNT:
-        return None
-    return {name: [*totals.values()] for name, totals in aggregation.totals.items()}
 
 
 def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler | None = None) -> BatchRequest:
@@ -88,7 +76,7 @@ def build_request(batch: ClosedBatch, memo_key: str, sampler: Sampler | None = N
     memo = _Memo(batch.previous_memo_id, _sum_cohorts(batch, layout, noise), batch.checkpoint)
     nonce = secrets.token_bytes(NONCE_BYTES)
     ciphertext = AESGCM(bytes.fromhex(memo_key)).encrypt(nonce, encode_message(memo), _build_memo_label(batch.number))
-    return BatchRequest(batch.number, tuple(members), nonce + ciphertext, batch.checkpoint is not None)
+    return BatchRequest(batch.number, tuple(members), nonce + ciphertext, is_first_part(batch.checkpoint))
 
 
 def interpret_reply(batch: ClosedBatch, reply: BatchReply, memo_key: str) -> MergeCohorts | DropIncrements:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.client.sync.failover import Failover
 from fedbandit.coordinator.aggregation.batches import ClosedBatch, build_request, interpret_range, interpret_reply
+from fedbandit.coordinator.aggregation.checkpoints import remove_rows
 from fedbandit.coordinator.aggregation.closing import choose_cohorts
 from fedbandit.coordinator.state.commands import (
     CloseCohorts,
@@ -158,6 +159,8 @@ class CohortDriver:
         command = interpret_reply(batch, reply, self._memo_key)
         if command == DropIncrements(batch.number, (), ()):
             raise ProtocolError(f"the aggregator refused batch {batch.number} without naming an increment")
+        if isinstance(command, MergeCohorts) and command.checkpoint is not None:  # The epoch's replay has finished.
+            return replace(command, checkpoint=remove_rows(command.checkpoint))
         return command
 
     def _post_request(self, path: str, message: Message) -> bytes:

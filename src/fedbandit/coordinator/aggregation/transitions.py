@@ -7,7 +7,9 @@ The aggregator also holds the memos of failed requests, each with its own noise.
 and only an epoch's first can skip to a checkpoint. So after a restore, the aggregator can substitute at most one.
 """
 
+from fedbandit.coordinator.aggregation.checkpoints import convert_to_part, is_first_part
 from fedbandit.coordinator.state.commands import (
+    CheckpointPart,
     CloseCohorts,
     Cohort,
     DropIncrements,
@@ -39,6 +41,7 @@ def apply_cohort_command(
         return
     elif isinstance(command, FinishReplay):
         aggregation.replayed_epoch, aggregation.checkpoint_row_count = state.version.epoch, 0
+        aggregation.is_adopting_checkpoint = False
     elif isinstance(command, RecordDeletedSequences):
         _record_deleted_sequences(aggregation, command)
     elif isinstance(command, CloseCohorts):
@@ -71,12 +74,12 @@ def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
     state.flush_totals()  # The totals keep their offers in the order of the log.
     aggregation, next_number = state.aggregation, state.aggregation.batch_count + 1
     can_skip = state.is_replaying_batches and aggregation.merged_epoch < state.version.epoch
-    if command.checkpoint is not None and command.batch_number > next_number and can_skip:
-        _adopt_checkpoint(state, command.checkpoint)
+    if is_first_part(command.checkpoint) and command.batch_number > next_number and can_skip:
+        aggregation.is_adopting_checkpoint = True
     elif (command.batch_number, command.previous_memo_id) != (next_number, aggregation.last_memo_id):
         return
     if command.checkpoint is not None:
-        aggregation.totals, aggregation.row_count_since_checkpoint = aggregation.totals or {}, 0
+        _apply_checkpoint(state, convert_to_part(command.checkpoint))
     if aggregation.totals is not None:
         aggregation.merged_epoch = state.version.epoch
     aggregation.closed_cohorts = ()
@@ -97,18 +100,29 @@ def _merge_batch(state: CoordinatorState, command: MergeCohorts) -> None:
     state.trim_evidence()
 
 
-def _adopt_checkpoint(state: CoordinatorState, checkpoint: dict[str, list[TotalsRow]]) -> None:
+def _apply_checkpoint(state: CoordinatorState, part: CheckpointPart) -> None:
+    aggregation = state.aggregation
+    if aggregation.is_adopting_checkpoint:
+        _adopt_checkpoint(state, part)
+    if not part.first_name:
+        aggregation.totals, aggregation.row_count_since_checkpoint = aggregation.totals or {}, 0
+    aggregation.next_checkpoint_name = part.end_name
+    aggregation.is_adopting_checkpoint &= part.end_name is not None
+
+
+def _adopt_checkpoint(state: CoordinatorState, part: CheckpointPart) -> None:
     """Add the totals of the batches that the aggregator has deleted since the backup. They give no evidence rows."""
-    added_row_count = sum(row[1] for rows in checkpoint.values() for row in rows)
-    for name, totals in (state.aggregation.totals or {}).items():
+    added_row_count = sum(row[1] for rows in part.totals.values() for row in rows)
+    own_totals = state.aggregation.totals = state.aggregation.totals or {}
+    for name in list(filter(part.has_segment, own_totals)):
+        totals = own_totals.pop(name)
         state.segments[name].add_rows([(row[0], -row[1], -row[2], -row[3], -row[4]) for row in totals.values()])
         added_row_count -= sum(row[1] for row in totals.values())
     if state.recovery is not None:
         state.aggregation.unclaimed_row_count += added_row_count
         state.aggregation.checkpoint_row_count += added_row_count
         state.aggregation.next_store_index = 0
-    state.aggregation.totals = {}
-    for name, rows in checkpoint.items():
+    for name, rows in part.totals.items():
         for offer_id, *_ in rows:
             if offer_id not in (ARCHIVED_ID, REMAINDER_ID):
                 state.ensure_offer_number(offer_id)

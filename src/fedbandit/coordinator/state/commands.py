@@ -311,13 +311,28 @@ class Cohort(LoggedCommand, frozen=True):
     is_out_of_range: bool = False
 
 
+class CheckpointPart(LoggedCommand, frozen=True):
+    """`Aggregation.totals` of the segments in a range of names. The next batch has the next range, as of that batch."""
+
+    first_name: str
+    end_name: str | None
+    totals: dict[str, list[TotalsRow]]
+
+    def has_segment(self, name: str) -> bool:
+        return self.first_name <= name and (self.end_name is None or name < self.end_name)
+
+
+Checkpoint = dict[str, list[TotalsRow]] | CheckpointPart
+"""Whole, or from cluster version 6 on in parts."""
+
+
 class MergeCohorts(LoggedCommand, frozen=True, tag=7):
     batch_number: int
     cohorts: tuple[Cohort, ...]
     memo_id: bytes
     previous_memo_id: bytes
-    checkpoint: dict[str, list[TotalsRow]] | None = None
-    """`Aggregation.totals` before this batch."""
+    checkpoint: Checkpoint | None = None
+    """`Aggregation.totals` before this batch. Only a replay reads the rows, so other commands lack them."""
     rejects_out_of_range: bool = False
     """False before log format 4, which acknowledged the members of an out-of-range cohort."""
     aggregator_key: str = ""

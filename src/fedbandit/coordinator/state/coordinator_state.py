@@ -154,6 +154,10 @@ class Aggregation(msgspec.Struct):
     """The public keys of the abandoned aggregators and, last, of the current one. Empty until one is replaced."""
     merged_key: str = ""
     """The public key of the aggregator of batch `batch_count`, if that was merged in log format 4."""
+    next_checkpoint_name: str | None = None
+    """The `first_name` of the next `CheckpointPart`. None between checkpoints."""
+    is_adopting_checkpoint: bool = False
+    """Whether the replay has skipped to a checkpoint, and awaits its remaining parts."""
 
     @property
     def current_key(self) -> str:
@@ -168,6 +172,7 @@ class Aggregation(msgspec.Struct):
             self.merged_key, self.checkpoint_row_count = "", 0
             self.closed_cohorts, self.batch_count, self.last_memo_id = (), 0, b""
             self.totals, self.row_count_since_checkpoint, self.merged_epoch = None, 0, 0
+            self.next_checkpoint_name, self.is_adopting_checkpoint = None, False
         self.aggregator_keys = keys
 
 
