@@ -219,7 +219,7 @@ def test_failed_write_is_reported_and_repeated(store):
     assert store.client.record_outcome(decision.decision_id, True) is OutcomeResult.DUPLICATE
 
 
-ACTIONS = ["append", "append", "write", "write", "snapshot", "commit", "crash"]
+ACTIONS = ["append", "append", "write", "write", "snapshot", "commit", "sync", "crash"]
 
 
 @settings(derandomize=True, deadline=None, max_examples=150)
@@ -239,6 +239,8 @@ def test_start_loads_exactly_the_written_events_that_no_commit_holds(tmp_path_fa
         elif action == "commit":
             saved.apply_changes(unsaved)
             journal.confirm_commit(committed_count := journal.snapshot_position)
+        elif action == "sync":
+            journal.confirm_sync()
         else:
             for file in journal._files:
                 os.close(file.descriptor)
@@ -257,6 +259,7 @@ def test_files_stay_small_although_no_commit_ends_between_two_writes(tmp_path):
         journal.save_position(Records())
         journal.write_events()
         journal.confirm_commit(position)
+        journal.confirm_sync()
     assert 0 < sum(path.stat().st_size for path in list_journal_paths(tmp_path)) < 300
 
 

@@ -17,7 +17,8 @@ from hypothesis import strategies as st
 
 from fedbandit.cli.main import main
 from fedbandit.client.coupons import daily_totals
-from fedbandit.client.coupons.totals_files import read_file_rows, read_store_rows
+from fedbandit.client.coupons.totals_export import read_store_rows
+from fedbandit.client.coupons.totals_files import read_file_rows
 from fedbandit.client.decisions.offer_codes import OfferCodes
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.storage.records import Records
@@ -40,9 +41,8 @@ def get_day(time_s):
 
 def read_counts(store):
     store.client.close()
-    return {
-        (row.date, row.offer_id): (row.prints, row.redemptions) for row in read_store_rows(STORE_ID, store.directory)
-    }
+    rows = read_store_rows(STORE_ID, store.directory)
+    return {(row.date, row.offer_id): (row.prints, row.redemptions) for row in rows if row.prints or row.redemptions}
 
 
 def run_totals(*arguments, exit_code=0):
@@ -205,8 +205,7 @@ def test_exports_from_before_and_after_the_loss_of_a_state_are_added(store, tmp_
     assert_bill([before, export_totals(store, tmp_path / "after.csv")], 15)
 
 
-def test_rollback_of_a_machine_counts_the_longer_history_and_takes_a_redemption_again(coordinator, tmp_path):
-    """A stated limit."""
+def test_rollback_of_a_machine_counts_both_histories_and_a_repeated_redemption_once(coordinator, tmp_path):
     store = Store(coordinator, tmp_path / "state", client_class=SnapshotClient)
     code = store.client.select_offer(["apple"]).coupon_code
     store.client.close()
@@ -222,7 +221,7 @@ def test_rollback_of_a_machine_counts_the_longer_history_and_takes_a_redemption_
     print_coupons(store, 2)
     store.skip_time(DAY_S)
     store.client.record_outcome(code, True)
-    assert run_totals(before, export_totals(store, tmp_path / "after.csv"), "--by=offer_id")[1] == ["apple", "6", "7"]
+    assert run_totals(before, export_totals(store, tmp_path / "after.csv"), "--by=offer_id")[1] == ["apple", "8", "8"]
 
 
 def test_copy_of_an_export_counts_once_or_is_refused_after_a_spreadsheet_has_changed_it(store, tmp_path):

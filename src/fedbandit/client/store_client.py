@@ -237,10 +237,15 @@ class StoreClient:
         self._process.check_owner()
         return self._decider.record_outcome(decision_id, redeemed, time_s)
 
-    def import_decision(self, decision: OfflineDecision, time_s: float | None = None) -> str:
-        """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`."""
+    def import_decision(
+        self, decision: OfflineDecision, time_s: float | None = None, *, is_provisional: bool = False
+    ) -> str:
+        """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`.
+
+        Set `is_provisional` if `decision` and `time_s` are those of an outcome. The decision's report corrects them.
+        """
         self._process.check_owner()
-        return self._decider.import_decision(decision, time_s)
+        return self._decider.import_decision(decision, time_s, is_provisional)
 
     def withdraw_checkout(self, checkout_id: str) -> None:
         """Forget the decisions of a checkout whose terminal got no reply in time, or refuse it if it is yet to come."""

@@ -56,6 +56,9 @@ class Timeline:
         """The downtime in elapsed time that later views have disproved."""
         self.correction_number = record.correction_number
         """That of the last view."""
+        confirmed_offset_s = record.campaign_offset_s if record.reboot_wall_offset_s is None else None
+        self.saved_offset_s = record.wall_s - record.elapsed_s if confirmed_offset_s is None else confirmed_offset_s
+        """The campaign offset of the previous process, for the events that a start replays."""
         self._confirmed_offset_s = record.campaign_offset_s
         """The campaign offset that the last view set."""
         self._reboot_wall_offset_s = record.reboot_wall_offset_s

@@ -1,11 +1,12 @@
 """fedbandit coupons"""
 
+import itertools
 import os
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing
-from datetime import datetime
+from datetime import date, datetime
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -16,6 +17,8 @@ from fedbandit.client.agent import api
 from fedbandit.client.coupons import settlement, totals_files
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
+from fedbandit.client.coupons.totals_export import read_store_rows
+from fedbandit.client.coupons.totals_sum import TotalsSum
 from fedbandit.client.decisions.decision_log import read_decision_log_path
 from fedbandit.client.results import OutcomeResult, SaveProgress
 from fedbandit.client.storage.database import FILE_NAME
@@ -123,7 +126,9 @@ def import_coupons(
 
 
 @command.command("totals")
-@click.argument("paths", metavar="[STORE_TOML | FILE.csv]...", type=INPUT_FILE, nargs=-1)
+@click.argument(
+    "paths", metavar="[STORE_TOML | FILE.csv | DIRECTORY]...", type=click.Path(exists=True, path_type=Path), nargs=-1
+)
 @click.option(
     "--by",
     "key_names",
@@ -147,35 +152,56 @@ def print_totals(
 ) -> None:
     """Print a store's exact daily prints and redemptions per offer as CSV, or sum such files.
 
-    The store may be running. The totals have no noise, so they are outside the privacy budget.
+    A directory stands for every .csv file below it. The store may be running.
+    The totals have no noise, so they are outside the privacy budget.
     """
     if first_day and last_day and last_day < first_day:
         raise click.UsageError(f"--last-day {last_day.date()} is before --first-day {first_day.date()}")
     paths = tuple({path.resolve(): path for path in paths or [Path("store.toml")]}.values())
-    has_files = any(path.suffix != ".toml" for path in paths)
-    key_names = tuple(dict.fromkeys(key_names)) or (
-        totals_files.KEY_NAMES[1:] if has_files else totals_files.EXPORT_KEY_NAMES
-    )
-    totals = totals_files.TotalsSum(key_names, *(each.date() if each else None for each in (first_day, last_day)))
-    kept_rows: dict[Path, list[totals_files.TotalsRow]] = {}
+    has_files, options = not all(map(_is_store_config, paths)), CsvOptions(encoding, decimal_mark, date_order)
+    first, last = first_day.date() if first_day else date.min, last_day.date() if last_day else date.max
+    if not (has_files or key_names):
+        rows = itertools.chain(*map(_read_store_rows, paths))
+        _print_csv(totals_files.EXPORT_NAMES, (row for row in rows if row.date and first <= row.date <= last))
+        return
+    key_names = tuple(dict.fromkeys(key_names)) or totals_files.KEY_NAMES[1:]
+    with closing(TotalsSum(key_names, first, last)) as totals:
+        for path in itertools.chain(*(_list_csv_files(each) if each.is_dir() else [each] for each in paths)):
+            is_store = _is_store_config(path)
+            totals.add_file(path, [_read_store_rows(path)] if is_store else totals_files.read_file_parts(path, options))
+        if not totals.file_count:
+            raise click.ClickException(f"there is no .csv file in {', '.join(map(str, paths))}")
+        _print_csv((*key_names, *totals_files.COUNT_NAMES), totals.compute_sums())
+        if has_files:
+            click.echo(f"Summed {totals.file_count:,} files, which name {totals.store_count:,} stores.", err=True)
+        if totals.repeated_count:
+            click.echo(f"{totals.repeated_count:,} events that restored stores had repeated count once.", err=True)
 
-    def read_rows(path: Path) -> list[totals_files.TotalsRow]:
-        """A running store or a pipe would give other rows the second time."""
-        if (rows := kept_rows.get(path)) is not None:
-            return rows
-        if path.suffix == ".toml":
-            config, state_directory = load_store_config(path)
-            rows = totals_files.read_store_rows(config.store_id, state_directory)
-        else:
-            rows = totals_files.read_file_rows(path, CsvOptions(encoding, decimal_mark, date_order))
-        if has_files and (path.suffix == ".toml" or not path.is_file()):
-            kept_rows[path] = rows
-        return rows
 
-    totals.add_files(paths, read_rows)
-    click.echo(totals.format_csv(), nl=False)
-    if has_files:
-        click.echo(f"Summed {len(paths):,} files, which name {totals.store_count:,} stores.", err=True)
+def _is_store_config(path: Path) -> bool:
+    return path.suffix == ".toml"
+
+
+def _read_store_rows(config_path: Path) -> Iterator[totals_files.TotalsRow]:
+    config, state_directory = load_store_config(config_path)
+    return read_store_rows(config.store_id, state_directory)
+
+
+def _list_csv_files(directory: Path) -> Iterator[Path]:
+    """Skip hidden names, such as those of files that are being copied. Unlike `rglob`, raise for an unreadable one."""
+    with os.scandir(directory) as entries:
+        for entry in (each for each in entries if not each.name.startswith(".")):
+            if entry.is_dir():
+                yield from _list_csv_files(Path(entry.path))
+            elif entry.name.lower().endswith(".csv"):
+                yield Path(entry.path)
+            else:
+                click.echo(f"Skipped {entry.path}, whose name does not end with .csv.", err=True)
+
+
+def _print_csv(names: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    for content in totals_files.format_csv(names, rows):
+        click.echo(content, nl=False)
 
 
 def _find_decision_log(state_directory: Path) -> Path | None:

@@ -98,7 +98,9 @@ def _describe_decision(decision: Decision) -> dict[str, object]:
 
 def _record_outcome(client: StoreClient, request: _Request) -> api.OutcomeReply:
     outcome = msgspec.json.decode(request.body, type=api.Outcome)
-    decision_id = None if outcome.decision_id is None else _resolve_id(client, outcome.decision_id)
+    decision_id = (
+        None if outcome.decision_id is None else _resolve_id(client, outcome.decision_id, None, is_outcome=True)
+    )
     return api.OutcomeReply(client.record_outcome(decision_id, outcome.redeemed))
 
 
@@ -107,14 +109,15 @@ def _record_reports(client: StoreClient, request: _Request) -> api.ReportsReply:
     for report in msgspec.json.decode(request.body, type=api.Reports).reports:
         if report.redeemed is None and CHECKOUT_ID_PATTERN.fullmatch(report.decision_id):
             client.withdraw_checkout(report.decision_id)
-        decision_id, redeemed = _resolve_id(client, report.decision_id, report.time_s), report.redeemed
+        redeemed = report.redeemed
+        decision_id = _resolve_id(client, report.decision_id, report.time_s, is_outcome=redeemed is not None)
         results.append(None if redeemed is None else client.import_outcome(decision_id, redeemed, report.time_s))
     return api.ReportsReply(results, client.get_save_progress())
 
 
-def _resolve_id(client: StoreClient, decision_id: str, time_s: float | None = None) -> str:
+def _resolve_id(client: StoreClient, decision_id: str, time_s: float | None, *, is_outcome: bool) -> str:
     decision = OfflineDecision.parse_id(decision_id)
-    return decision_id if decision is None else client.import_decision(decision, time_s)
+    return decision_id if decision is None else client.import_decision(decision, time_s, is_provisional=is_outcome)
 
 
 def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:

@@ -33,7 +33,7 @@ class Committer:
     def __init__(self, store: Components) -> None:
         self._store = store
         self.storage_error = None if store.open_error is None else f"{store.open_error}; nothing is saved or uploaded"
-        self.is_durable_commit_due = store.has_recovered_records
+        self.is_durable_commit_due = store.has_recovered_records or bool(store.dependencies.journal.events)
         self.snapshot_s = -math.inf
         self._write_error: StorageError | None = None
         self._checkpoint_error: str | None = None
@@ -143,6 +143,7 @@ class Committer:
             self._written_count, self._saved_real_s = snapshot_count, time.monotonic()
             if self.is_durable_commit_due:
                 self._synced_count = snapshot_count
+                journal.confirm_sync()
             if store.decider.quotas.activate_leases():
                 store.synchronizer.schedule.request_download()
         self.is_durable_commit_due = False
@@ -189,6 +190,7 @@ class Committer:
         try:
             if database.checkpoint_log(on_wait):
                 self._synced_count = self._written_count
+                self._store.dependencies.journal.confirm_sync()
             self._checkpoint_error = None
         except StorageError as error:
             self._checkpoint_error = f"{error}; the latest outcomes may not survive a power cut"

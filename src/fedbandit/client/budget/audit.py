@@ -8,8 +8,8 @@ from fedbandit.client.budget.accountant import Accountant
 from fedbandit.client.budget.sealed_increments import IncrementState, SealedIncrement
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.storage.migrations import MigrationContext, migrate_records
-from fedbandit.client.storage.overflow_file import read_saved_records
 from fedbandit.client.storage.records import Records, Table
+from fedbandit.client.storage.saved_state import read_saved_state
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import StorageError
@@ -72,14 +72,16 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
 
 def read_increments(state_directory: Path) -> list[SealedIncrement]:
     """Return every increment that the store has sealed, in ascending order of sequence number."""
-    return list(read_saved_records(state_directory, [Table.INCREMENTS]).decode_rows(Table.INCREMENTS, SealedIncrement))
+    return list(
+        read_saved_state(state_directory, [Table.INCREMENTS]).records.decode_rows(Table.INCREMENTS, SealedIncrement)
+    )
 
 
 def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditReport:
     path = state_directory / FILE_NAME
     if not path.exists():
         raise StorageError(f"{path} does not exist, so store {config.store_id} has never run with this state directory")
-    records = read_saved_records(state_directory, [Table.SECTIONS, Table.INCREMENTS, Table.KEY_CHARGES])
+    records = read_saved_state(state_directory, [Table.SECTIONS, Table.INCREMENTS, Table.KEY_CHARGES]).records
     migrate_records(records, MigrationContext(config, lambda: filter(None, records.tables[Table.INCREMENTS].values())))
     accountant = Accountant(config.privacy, records, Records())
     increments = [_describe_increment(sealed) for sealed in records.decode_rows(Table.INCREMENTS, SealedIncrement)]

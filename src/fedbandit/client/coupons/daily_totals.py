@@ -1,32 +1,32 @@
 """A store's exact prints and redemptions by local day and offer. They leave it only by `fedbandit coupons totals`.
 
 Invariants:
-- They are saved in the same snapshot as the decisions that they count, and a start counts the journal's events as it
-  replays them. So each decision and each first redemption that survives a crash counts once.
-- Only one state directory adds to a series of a day, and each event raises its `event_count`. So of two exports of a
-  series the one with more events includes the other, and different series have different events.
+- They are saved in the same snapshot as the decisions that they count. Each event in the journal has its counts, which
+  a start and an export add unchanged. So each decision and each first redemption that survives a crash counts once.
+- Only one process adds to a series of a day, and each count raises its `event_count`. So of two exports of a series
+  the one with more events includes the other, and different series have different events, whatever was rolled back.
 - A snapshot rewrites only the counts since the last `merge_recent`, so its size does not grow during a day.
 """
 
 import secrets
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from datetime import UTC, date, datetime, time, timedelta, tzinfo
-from pathlib import Path
 
 import msgspec
 
-from fedbandit.client.storage.overflow_file import read_saved_records
+from fedbandit.client.coupons.count_history import CountHistory
+from fedbandit.client.storage.event_journal import Count
 from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.protocol.codec import decode_message, encode_message
 
 RETAINED_DAY_COUNT = 400
 """Only days with a count are counted, so that a wrong clock expires nothing."""
-
-
 SERIES_ID_BYTES = 6
 
 
 class DayTotals(msgspec.Struct, array_like=True):
-    """By offer ID, which is empty for an offer that the store no longer knows."""
+    """By offer ID, which is empty for an offer that the store does not know."""
 
     prints: dict[str, int] = {}
     redemptions: dict[str, int] = {}
@@ -43,7 +43,7 @@ class DayTotals(msgspec.Struct, array_like=True):
 
 
 DaySeries = dict[str, DayTotals]
-"""By random ID, oldest first. A day has several only if the state directory was copied or restored during it."""
+"""By random ID, oldest first. A day has one for each process that has counted in it."""
 
 
 class DailyTotals:
@@ -52,35 +52,67 @@ class DailyTotals:
     def __init__(self, saved: Records) -> None:
         self._encoded_days = _select_days(saved)
         self._recent = saved.decode_section(Section.RECENT_TOTALS, dict[int, DaySeries]) or {}
+        self.history = CountHistory(saved)
+        self._series_id = secrets.token_hex(SERIES_ID_BYTES)
+        self._new_counts: list[Count] = []
+        self._replayed_counts: Sequence[Count] | None = None
         self._has_changes = False
         self.set_time_zone(UTC)
 
     def set_time_zone(self, time_zone: tzinfo) -> None:
-        self._time_zone, self._day = time_zone, DayTotals()
+        self._time_zone, self._day = time_zone, 0
         self._day_start_s = self._day_end_s = 0.0
 
-    def mark_as_copy(self) -> None:
-        """The original may have added to the last day's series. Call it after the replay of events that both have."""
-        if (day := max(self._recent.keys() | self._encoded_days.keys(), default=None)) is not None:
-            self._recent.setdefault(day, {})[secrets.token_hex(SERIES_ID_BYTES)] = DayTotals()
-            self._has_changes, self._day_end_s = True, 0.0
-
-    def add_print(self, offer_id: str, time_s: float) -> None:
+    def find_day(self, time_s: float) -> int:
+        if self._replayed_counts:
+            return self._replayed_counts[0][1]
         if not self._day_start_s <= time_s < self._day_end_s:
-            self._select_day(time_s)
-        prints, self._has_changes = self._day.prints, True
-        prints[offer_id] = prints.get(offer_id, 0) + 1
+            day = datetime.fromtimestamp(time_s, self._time_zone).date()
+            self._day = day.toordinal()
+            self._day_start_s, self._day_end_s = (
+                datetime.combine(each, time(), self._time_zone).timestamp() for each in (day, day + timedelta(days=1))
+            )
+        return self._day
 
-    def remove_print(self, offer_id: str, time_s: float) -> None:
-        self._select_day(time_s)
-        self._day.add_totals(DayTotals({offer_id: -1}, withdrawn_count=1))
+    def add_count(self, day: int, offer_id: str, is_redemption: bool, step: int, decision_id: str | None) -> None:
+        """`step` is 1, or -1 to correct an earlier count. Pass `decision_id` if the event can be reported again."""
+        if self._replayed_counts is None:
+            self._new_counts.append(count := (self._series_id, day, offer_id, is_redemption, step, decision_id))
+            self.apply_count(count)
+
+    def take_new_counts(self) -> list[Count]:
+        """Return those since the last call, for the journal's event that has caused them."""
+        counts, self._new_counts = self._new_counts, []
+        return counts
+
+    def apply_count(self, count: Count) -> None:
+        series_id, day, offer_id, is_redemption, step, decision_id = count
+        try:
+            totals = self._recent[day][series_id]
+        except KeyError:
+            totals = self._recent.setdefault(day, {})[series_id] = DayTotals()
+        counts = totals.redemptions if is_redemption else totals.prints
+        counts[offer_id] = counts.get(offer_id, 0) + step
+        if step < 0:
+            totals.withdrawn_count += 1
+        if decision_id is not None:
+            self.history.add_count(count)
         self._has_changes = True
 
-    def add_redemption(self, offer_id: str, time_s: float) -> None:
-        if not self._day_start_s <= time_s < self._day_end_s:
-            self._select_day(time_s)
-        redemptions, self._has_changes = self._day.redemptions, True
-        redemptions[offer_id] = redemptions.get(offer_id, 0) + 1
+    @contextmanager
+    def replay_counts(self, counts: Sequence[Count] | None) -> Iterator[None]:
+        """Add an event's `counts` in place of those that its replay causes. Events of release 0.4.0 have None."""
+        self._replayed_counts = counts
+        for count in counts or ():
+            self.apply_count(count)
+        yield
+        self._replayed_counts, self._new_counts = None, []
+
+    def list_days(self) -> dict[date, DaySeries]:
+        return {
+            date.fromordinal(day): _merge_series(self._encoded_days.get(day), self._recent.get(day, {}))
+            for day in sorted({*self._encoded_days, *self._recent})
+        }
 
     def merge_recent(self, unsaved: Records) -> None:
         """Add the recent counts to the rows of their days. Call `save_state` in the same snapshot."""
@@ -92,31 +124,13 @@ class DailyTotals:
             del self._encoded_days[day]
             unsaved.delete_row(Table.SECTIONS, Section.FIRST_DAY_TOTALS + day)
         self._has_changes |= bool(self._recent)
-        self._recent, self._day_end_s = {}, 0.0
+        self._recent = {}
 
     def save_state(self, unsaved: Records) -> None:
+        self.history.save_state(unsaved)
         if self._has_changes:
             unsaved.put_section(Section.RECENT_TOTALS, self._recent)
             self._has_changes = False
-
-    def _select_day(self, time_s: float) -> None:
-        day = datetime.fromtimestamp(time_s, self._time_zone).date()
-        if (ordinal := day.toordinal()) not in self._recent:
-            series_id = secrets.token_hex(SERIES_ID_BYTES)
-            if (encoded := self._encoded_days.get(ordinal)) is not None:
-                *_, series_id = decode_message(encoded, dict[str, msgspec.Raw])
-            self._recent[ordinal] = {series_id: DayTotals()}
-        *_, self._day = self._recent[ordinal].values()
-        self._day_start_s, self._day_end_s = (
-            datetime.combine(each, time(), self._time_zone).timestamp() for each in (day, day + timedelta(days=1))
-        )
-
-
-def read_daily_totals(state_directory: Path) -> dict[date, DaySeries]:
-    """Return the totals of the last snapshot. The store may be running."""
-    saved = read_saved_records(state_directory, ())
-    days, recent = _select_days(saved), saved.decode_section(Section.RECENT_TOTALS, dict[int, DaySeries]) or {}
-    return {date.fromordinal(day): _merge_series(days.get(day), recent.get(day, {})) for day in [*days, *recent]}
 
 
 def _merge_series(encoded: bytes | None, recent: DaySeries) -> DaySeries:

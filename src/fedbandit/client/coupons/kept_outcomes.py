@@ -8,8 +8,10 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.client.storage.overflow_file import read_saved_records
-from fedbandit.client.storage.records import Records, Table
+from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.storage.event_journal import OutcomeEvent
+from fedbandit.client.storage.records import Records, Section, Table
+from fedbandit.client.storage.saved_state import read_saved_state
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
 
 MAX_KEPT_COUNT = 200_000
@@ -22,6 +24,8 @@ class KeptOutcome(msgspec.Struct, frozen=True, array_like=True, gc=False):
     coupon_code: str
     redeemed: bool
     elapsed_s: float
+    day: int = 0
+    """For this store's own coupon, the day on which the totals count a redemption. Release 0.4.0 counted none."""
 
 
 class KeptOutcomes:
@@ -36,12 +40,18 @@ class KeptOutcomes:
     def __len__(self) -> int:
         return len(self._outcomes)
 
-    def add_outcome(self, coupon_code: str, redeemed: bool, now_s: float) -> bool:
+    def list_outcomes(self) -> list[KeptOutcome]:
+        return list(self._outcomes.values())
+
+    def set_day(self, outcome: KeptOutcome, day: int) -> None:
+        self._outcomes[outcome.coupon_code] = self._unsaved[outcome.row_id] = msgspec.structs.replace(outcome, day=day)
+
+    def add_outcome(self, coupon_code: str, redeemed: bool, now_s: float, day: int = 0) -> bool:
         """Return False if the code already has an outcome, which stays."""
         if coupon_code in self._outcomes:
             return False
         self._last_row_id += 1
-        outcome = KeptOutcome(self._last_row_id, coupon_code, bool(redeemed), now_s)
+        outcome = KeptOutcome(self._last_row_id, coupon_code, bool(redeemed), now_s, day)
         self._outcomes[coupon_code] = self._unsaved[outcome.row_id] = outcome
         for _ in range(MAX_EVICTED_COUNT):
             oldest = next(iter(self._outcomes.values()))
@@ -60,6 +70,14 @@ class KeptOutcomes:
 
 
 def read_kept_outcomes(state_directory: Path) -> list[KeptOutcome]:
-    """Return them oldest first. The store may be running."""
-    records = read_saved_records(state_directory, [Table.KEPT_OUTCOMES])
-    return list(records.decode_rows(Table.KEPT_OUTCOMES, KeptOutcome))
+    """Return those of other stores' coupons, oldest first. The store may be running."""
+    records, events = read_saved_state(state_directory, [Table.KEPT_OUTCOMES])
+    kept, store_tag = KeptOutcomes(records), compute_store_tag(records.decode_section(Section.STORE_ID, str) or "")
+
+    def is_foreign(reference: str) -> bool:
+        return (coupon := Coupon.parse_reference(reference)) is not None and coupon.store_tag != store_tag
+
+    for event in events:
+        if isinstance(event, OutcomeEvent) and is_foreign(event.reference):
+            kept.add_outcome(event.reference, event.redeemed, event.time_s - event.age_s)
+    return [each for each in kept.list_outcomes() if is_foreign(each.coupon_code)]

@@ -30,7 +30,7 @@ from fedbandit.client.offers.views import DecodedView, LatestCatalogue
 from fedbandit.client.offers.withholding import Withholding, restrict_catalogue
 from fedbandit.client.quotas.store_quotas import StoreQuotas
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer
-from fedbandit.client.storage.event_journal import DecisionEvent, EventJournal, OutcomeEvent, WithdrawalEvent
+from fedbandit.client.storage.event_journal import DecisionEvent, Event, EventJournal, OutcomeEvent, WithdrawalEvent
 from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.client.timeline import Timeline
 from fedbandit.learning.store.learner import StoreLearner
@@ -128,11 +128,10 @@ class Decider:
         self._last_checkouts = LastCheckouts(saved)
         self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unsealed=is_original)
-        self._open.campaign_offset_s = timeline.campaign_offset_s
+        self._open.campaign_offset_s = timeline.saved_offset_s
         self._set_time_zone()
+        self._count_earlier_outcomes()
         self._replay_events()
-        if not is_original:
-            self._open.totals.mark_as_copy()
         self._update_offers(timeline.get_campaign_s())
         if len(self._shared) < len(saved.tables[Table.SHARED_DECISIONS]):
             planner.cancel_plan()
@@ -168,9 +167,10 @@ class Decider:
             decision = self._decide_checkout(checkout, now_s)
             offer_id, levels = decision.offer_id, checkout.match_levels
             level = NO_MATCH_LEVEL if levels is None else get_match_level(levels, offer_id)
-            self._events.append(DecisionEvent(now_s, decision.decision_id, offer_id, checkout_id, level))
+            counts = self._open.totals.take_new_counts()
+            self._events.append(DecisionEvent(now_s, decision.decision_id, offer_id, checkout_id, level, 0.0, counts))
             if checkout_id is not None:
-                self._last_checkouts.add_checkout(checkout_id, [decision])
+                self._last_checkouts.add_checkout(checkout_id, [decision], self._open.find_day(now_s))
             if self._is_closed:  # By a signal handler, whose snapshot may lack the decision.
                 raise ClosedError
             return decision
@@ -194,16 +194,14 @@ class Decider:
                 candidates.pop(offer_id or "", None)
                 offer_id = next(iter(candidates), None) if is_shared else self._select_private_offer(candidates, levels)
                 decisions.append(self._add_decision(offer_id, now_s, False, levels))
-            self._events.extend(
-                [
-                    DecisionEvent(
-                        now_s, each.decision_id, each.offer_id, checkout_id, get_match_level(levels, each.offer_id)
-                    )
-                    for each in decisions
-                ]
-            )
+            counts, events = self._open.totals.take_new_counts(), []
+            for each in decisions:  # They enter the journal together, so the first has all of their counts.
+                level = get_match_level(levels, each.offer_id)
+                events.append(DecisionEvent(now_s, each.decision_id, each.offer_id, checkout_id, level, 0.0, counts))
+                counts = []
+            self._events.extend(events)
             if checkout_id is not None:
-                self._last_checkouts.add_checkout(checkout_id, decisions)
+                self._last_checkouts.add_checkout(checkout_id, decisions, self._open.find_day(now_s))
             if self._is_closed:
                 raise ClosedError
             return decisions
@@ -232,14 +230,14 @@ class Decider:
                 raise ClosedError
             return result
 
-    def import_decision(self, decision: OfflineDecision, time_s: float | None = None) -> str:
+    def import_decision(self, decision: OfflineDecision, time_s: float | None, is_provisional: bool) -> str:
         if (job := self._refresh_job) is not None:
             job.count_report()
         with self._lock:
             if self._is_closed:
                 raise ClosedError
             age_s = 0.0 if time_s is None else self._compute_age_s(time_s)
-            return self._import_decision(decision, self._timeline.get_elapsed_s(), age_s)
+            return self._import_decision(decision, self._timeline.get_elapsed_s(), age_s, is_provisional)
 
     def get_ranking(self) -> list[RankedOffer]:
         self._refresh_learner()
@@ -470,7 +468,7 @@ class Decider:
     ) -> Decision:
         decision_id = self._open.add_checkout(offer_id, now_s, self._max_window_s, match_levels)
         if self._decision_log is not None:
-            time_s, level = now_s + self._timeline.campaign_offset_s, get_match_level(match_levels, offer_id)
+            time_s, level = now_s + self._open.campaign_offset_s, get_match_level(match_levels, offer_id)
             self._decision_log.add_decision(time_s, decision_id, offer_id, is_shared, level)
         view, payload = self.view, self._payloads.by_offer_id.get(offer_id or "")
         if view is None:
@@ -483,6 +481,14 @@ class Decider:
         age_s = self._timeline.get_campaign_s() - time_s
         return age_s if 0 <= age_s <= OFFLINE_RETENTION_S else 0.0
 
+    def _count_earlier_outcomes(self) -> None:
+        """Release 0.4.0 counted no outcome that waits for its terminal's report."""
+        for outcome in self._kept.list_outcomes():
+            if not outcome.day and (coupon := Coupon.parse_code(outcome.coupon_code)).store_tag == self._store_tag:
+                self._kept.set_day(outcome, day := self._open.find_day(outcome.elapsed_s))
+                self._count_kept_outcome(coupon, outcome.redeemed, outcome.elapsed_s, day)
+        self._open.totals.take_new_counts()
+
     def _replay_events(self) -> None:
         """The decisions after the last snapshot are private, and the planner and `traffic` do not count them."""
         events = self._events[:]
@@ -491,47 +497,60 @@ class Decider:
         ):
             decisions = []
             for event in group:
-                if isinstance(event, WithdrawalEvent):
-                    self._withdraw_checkout(event.checkout_id, event.time_s)
-                elif isinstance(event, OutcomeEvent):
-                    outcome = event.reference, event.redeemed, event.time_s, event.age_s
-                    if self._record_own_outcome(*outcome) is _UNKNOWN:
-                        self._record_coupon_outcome(*outcome)
-                elif event.decision_id is not None and event.offer_id is not None:
-                    prefix, _, index_text = event.decision_id.partition("-")
-                    decision = OfflineDecision(prefix, int(index_text), event.offer_id, event.match_level)
-                    self._import_decision(decision, event.time_s, event.age_s)
+                with self._open.totals.replay_counts(event.counts):
+                    self._replay_event(event)
+                if isinstance(event, DecisionEvent):
                     decisions.append(event)
             if checkout_id:
-                self._last_checkouts.add_checkout(checkout_id, decisions)
+                self._last_checkouts.add_checkout(
+                    checkout_id, decisions, counts[0][1] if (counts := decisions[0].counts) else 0
+                )
         self._events[:] = events
         if self._decision_log is not None:
             self._decision_log.mark_events_as_replayed()
 
-    def _import_decision(self, decision: OfflineDecision, now_s: float, age_s: float) -> str:
-        coupon = Coupon.parse_reference(f"{decision.prefix}-{decision.number}")
+    def _replay_event(self, event: Event) -> None:
+        if isinstance(event, WithdrawalEvent):
+            self._withdraw_checkout(event.checkout_id, event.time_s)
+        elif isinstance(event, OutcomeEvent):
+            outcome = event.reference, event.redeemed, event.time_s, event.age_s
+            if self._record_own_outcome(*outcome) is _UNKNOWN:
+                self._record_coupon_outcome(*outcome)
+        elif event.decision_id is not None and event.offer_id is not None:
+            prefix, _, index_text = event.decision_id.partition("-")
+            decision = OfflineDecision(prefix, int(index_text), event.offer_id, event.match_level)
+            self._import_decision(decision, event.time_s, event.age_s, event.is_provisional)
+
+    def _import_decision(self, decision: OfflineDecision, now_s: float, age_s: float, is_provisional: bool) -> str:
+        decision_id, offer_id, level = f"{decision.prefix}-{decision.number}", decision.offer_id, decision.match_level
+        coupon, time_s = Coupon.parse_reference(decision_id), now_s - age_s + self._open.campaign_offset_s
         if coupon is not None and coupon.store_tag != self._store_tag:
-            return coupon.decision_id
-        is_new = not self._open.has_decision(decision)
-        decision_id = self._open.import_decision(decision, now_s, self._max_window_s, age_s)
-        if is_new:
-            self._events.append(DecisionEvent(now_s, decision_id, decision.offer_id, None, decision.match_level, age_s))
-        if is_new and self._decision_log is not None:
-            self._decision_log.add_decision(
-                now_s + self._timeline.campaign_offset_s, decision_id, decision.offer_id, False, decision.match_level
-            )
+            return decision_id
+        if not self._open.has_decision(decision):
+            self._open.import_decision(decision, now_s, self._max_window_s, age_s, is_provisional)
+            if self._decision_log is not None:
+                self._decision_log.add_decision(time_s, decision_id, offer_id, False, level)
+        elif is_provisional or not self._open.correct_print(decision, now_s - age_s):
+            return decision_id
+        elif self._decision_log is not None:
+            self._decision_log.add_correction(time_s, decision_id, offer_id)
         if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
-            self._record_own_outcome(decision_id, outcome.redeemed, now_s, now_s - outcome.elapsed_s)
+            self._open.record_outcome(decision_id, outcome.redeemed, now_s, day=outcome.day)
+            if outcome.redeemed:
+                self._open.totals.add_count(outcome.day, "", True, -1, decision_id)
+        counts = self._open.totals.take_new_counts()
+        self._events.append(DecisionEvent(now_s, decision_id, offer_id, None, level, age_s, counts, is_provisional))
         return decision_id
 
     def _withdraw_checkout(self, checkout_id: str, now_s: float) -> None:
-        if decision_ids := self._last_checkouts.withdraw_checkout(checkout_id):
-            self._events.append(WithdrawalEvent(now_s, checkout_id))
+        decision_ids, day = self._last_checkouts.withdraw_checkout(checkout_id)
         for decision_id in decision_ids:
             if decision_id in self._shared.awaiting_indexes:
                 self._shared.withdraw_decision(decision_id)
-            if self._open.withdraw_decision(decision_id) and self._decision_log is not None:
-                self._decision_log.add_withdrawal(now_s + self._timeline.campaign_offset_s, decision_id)
+            if self._open.withdraw_decision(decision_id, day) and self._decision_log is not None:
+                self._decision_log.add_withdrawal(now_s + self._open.campaign_offset_s, decision_id)
+        if decision_ids:
+            self._events.append(WithdrawalEvent(now_s, checkout_id, self._open.totals.take_new_counts()))
 
     def _record_own_outcome(self, decision_id: str, redeemed: bool, now_s: float, age_s: float) -> OutcomeResult:
         # Eviction depends on the terminals' offline decisions, so a shared outcome does not rely on it.
@@ -539,9 +558,10 @@ class Decider:
             self._shared.record_outcome(decision_id, redeemed)
         result = self._open.record_outcome(decision_id, redeemed, now_s, age_s)
         if is_shared or result is _RECORDED:
-            self._events.append(OutcomeEvent(now_s, decision_id, bool(redeemed), age_s))
+            counts = self._open.totals.take_new_counts()
+            self._events.append(OutcomeEvent(now_s, decision_id, bool(redeemed), age_s, counts))
         if self._decision_log is not None and result is _RECORDED:
-            self._decision_log.add_outcome(now_s + self._timeline.campaign_offset_s, decision_id, redeemed)
+            self._decision_log.add_outcome(now_s - age_s + self._open.campaign_offset_s, decision_id, redeemed)
         return result
 
     def _record_coupon_outcome(self, reference: str, redeemed: bool, now_s: float, age_s: float) -> OutcomeResult:
@@ -552,11 +572,22 @@ class Decider:
             if result is not OutcomeResult.UNKNOWN or not coupon.is_offline:
                 return result
         # It is kept for an export, or for `import_decision`.
-        if is_new := self._kept.add_outcome(coupon.code, redeemed, now_s - age_s):
-            self._events.append(OutcomeEvent(now_s, coupon.code, bool(redeemed), age_s))
+        day = self._open.find_day(now_s - age_s) if is_own else 0
+        if is_new := self._kept.add_outcome(coupon.code, redeemed, now_s - age_s, day):
+            if is_own:
+                self._count_kept_outcome(coupon, redeemed, now_s - age_s, day)
+            counts = self._open.totals.take_new_counts()
+            self._events.append(OutcomeEvent(now_s, coupon.code, bool(redeemed), age_s, counts))
         if not is_own:
             return OutcomeResult.FOREIGN
         return OutcomeResult.RECORDED if is_new else OutcomeResult.DUPLICATE
+
+    def _count_kept_outcome(self, coupon: Coupon, redeemed: bool, elapsed_s: float, day: int) -> None:
+        """The terminal's report may never come, so a redemption counts without an offer until `_import_decision`."""
+        if redeemed:
+            self._open.totals.add_count(day, "", True, 1, coupon.decision_id)
+        if self._decision_log is not None:
+            self._decision_log.add_outcome(elapsed_s + self._open.campaign_offset_s, coupon.decision_id, redeemed)
 
     def _draw_shared_decision(self, customer_key: str | None, now_s: float, campaign_s: float) -> SharedDecision | None:
         accountant, planner = self._accountant, self._planner

@@ -8,8 +8,8 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.client.arguments import JSON_ENCODER
-from fedbandit.client.storage.overflow_file import read_saved_records
 from fedbandit.client.storage.records import Section
+from fedbandit.client.storage.saved_state import read_saved_state
 from fedbandit.protocol.limits import NO_MATCH_LEVEL
 
 MAX_BUFFERED_EVENT_COUNT = 1_000_000
@@ -37,7 +37,13 @@ class _WithdrawalEvent(msgspec.Struct, tag_field="event", tag="withdrawal", gc=F
     decision_id: str
 
 
-_Event = _DecisionEvent | _OutcomeEvent | _WithdrawalEvent
+class _CorrectionEvent(msgspec.Struct, tag_field="event", tag="correction", gc=False):
+    time_s: float
+    decision_id: str
+    offer_id: str
+
+
+_Event = _DecisionEvent | _OutcomeEvent | _WithdrawalEvent | _CorrectionEvent
 _DECODER = msgspec.json.Decoder(_Event)
 
 
@@ -66,6 +72,9 @@ class DecisionLog:
 
     def add_withdrawal(self, time_s: float, decision_id: str) -> None:
         self._events.append(_WithdrawalEvent(time_s, decision_id))
+
+    def add_correction(self, time_s: float, decision_id: str, offer_id: str) -> None:
+        self._events.append(_CorrectionEvent(time_s, decision_id, offer_id))
 
     def mark_events_as_replayed(self) -> None:
         """Lines are written before their commit, so the file may already end with the events that were added so far."""
@@ -132,5 +141,5 @@ class DecisionLog:
 
 def read_decision_log_path(state_directory: Path) -> Path | None:
     """Return the decision log of the store's last start, or raise `StorageError`."""
-    path = read_saved_records(state_directory, ()).decode_section(Section.DECISION_LOG_PATH, bytes)
+    path = read_saved_state(state_directory).records.decode_section(Section.DECISION_LOG_PATH, bytes)
     return Path(os.fsdecode(path)) if path else None

@@ -28,6 +28,8 @@ class _Checkout(msgspec.Struct, frozen=True, array_like=True, gc=False):
     row_id: int
     checkout_id: str
     decision_ids: list[str]
+    day: int = 0
+    """On which the totals count them. Release 0.4.0 saved none."""
 
 
 class LastCheckouts:
@@ -49,7 +51,7 @@ class LastCheckouts:
         if checkout_id in self._withdrawn_ids or (last is not None and last.checkout_id == checkout_id):
             raise InputError(f"checkout {checkout_id} is already decided or withdrawn")
 
-    def add_checkout(self, checkout_id: str, decisions: Iterable[Decision | DecisionEvent]) -> None:
+    def add_checkout(self, checkout_id: str, decisions: Iterable[Decision | DecisionEvent], day: int = 0) -> None:
         stream_id = _get_stream_id(checkout_id)
         if (previous := self._checkouts.pop(stream_id, None)) is not None:
             row_id = previous.row_id
@@ -58,17 +60,17 @@ class LastCheckouts:
         else:
             row_id = min(set(_ROW_IDS).difference(each.row_id for each in self._checkouts.values()))
         decision_ids = [each.decision_id for each in decisions if each.decision_id is not None]
-        self._checkouts[stream_id] = self._unsaved[row_id] = _Checkout(row_id, checkout_id, decision_ids)
+        self._checkouts[stream_id] = self._unsaved[row_id] = _Checkout(row_id, checkout_id, decision_ids, day)
 
-    def withdraw_checkout(self, checkout_id: str) -> list[str]:
-        """Return the IDs of its decisions, once."""
+    def withdraw_checkout(self, checkout_id: str) -> tuple[list[str], int]:
+        """Return the IDs of its decisions, once, and their day."""
         self._withdrawn_ids[checkout_id] = None
         if len(self._withdrawn_ids) > MAX_WITHDRAWN_COUNT:
             self._withdrawn_ids.popitem(last=False)
         if (last := self._checkouts.pop(_get_stream_id(checkout_id), None)) is None:
-            return []
+            return [], 0
         self._unsaved[last.row_id] = None
-        return last.decision_ids if last.checkout_id == checkout_id else []
+        return last.decision_ids if last.checkout_id == checkout_id else [], last.day
 
     def save_state(self, unsaved: Records) -> None:
         unsaved.update_rows(Table.SECTIONS, self._unsaved)

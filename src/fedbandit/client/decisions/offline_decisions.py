@@ -24,7 +24,8 @@ class OfflineDecision(NamedTuple):
 
     @classmethod
     def parse_id(cls, decision_id: str) -> Self | None:
-        match = _ID_PATTERN.fullmatch(decision_id)
+        """Ignore the line ending that a scanner appends."""
+        match = _ID_PATTERN.fullmatch(decision_id.rstrip("\r\n\t"))
         return None if match is None else cls(match[1], int(match[2]), match[4], int(match[3] or NO_MATCH_LEVEL))
 
 

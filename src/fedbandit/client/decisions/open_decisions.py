@@ -109,14 +109,24 @@ class OpenDecisions:
         index = len(block.states)
         block.entries.extend(_pack_entry(self._offer_codes.codes[offer_id], now_s - block.start_s))
         block.states.append(PENDING)
-        self.totals.add_print(offer_id, now_s + self.campaign_offset_s)
+        self.totals.add_count(self.totals.find_day(now_s + self.campaign_offset_s), offer_id, False, 1, None)
         return f"{block.prefix}-{index}"
 
     def has_decision(self, decision: OfflineDecision) -> bool:
         block = self._blocks.get(decision.prefix)
         return block is not None and decision.number < len(block.states) and block.states[decision.number] != ABSENT
 
-    def import_decision(self, decision: OfflineDecision, now_s: float, max_window_s: float, age_s: float = 0.0) -> str:
+    def find_day(self, time_s: float) -> int:
+        return self.totals.find_day(time_s + self.campaign_offset_s)
+
+    def import_decision(
+        self,
+        decision: OfflineDecision,
+        now_s: float,
+        max_window_s: float,
+        age_s: float = 0.0,
+        is_provisional: bool = False,
+    ) -> str:
         """Register `decision` unless it is known, and return its ID for `record_outcome`."""
         prefix, index, offer_id, level = decision
         decision_id = f"{prefix}-{index}"
@@ -134,11 +144,35 @@ class OpenDecisions:
             block.uncoded_offer_ids[index] = offer_id
         ENTRY.pack_into(block.entries, index * ENTRY.size, offer_code, now_s - block.start_s)
         block.states[index], block.levels[index] = PENDING, level
-        self.totals.add_print(offer_id, now_s - age_s + self.campaign_offset_s)
+        self.totals.add_count(day := self.find_day(now_s - age_s), offer_id, False, 1, decision_id)
+        if is_provisional:
+            block.provisional_prints[index] = day, offer_id
         self._learner.add_decision(offer_id, level)
         return decision_id
 
-    def record_outcome(self, decision_id: str, redeemed: bool, now_s: float, age_s: float = 0.0) -> OutcomeResult:
+    def correct_print(self, decision: OfflineDecision, time_s: float) -> bool:
+        """Move a provisional print to the day and the offer of its own report. Return whether they differ.
+
+        The outcome that was counted with it keeps its day.
+        """
+        block, decision_id = self._blocks[decision.prefix], f"{decision.prefix}-{decision.number}"
+        if decision.number not in block.provisional_prints:
+            return False
+        self._mark_changed(block)
+        (old_day, old_offer_id), day = block.provisional_prints.pop(decision.number), self.find_day(time_s)
+        if (old_day, old_offer_id) == (day, decision.offer_id):
+            return False
+        self.totals.add_count(day, decision.offer_id, False, 1, decision_id)
+        self.totals.add_count(old_day, old_offer_id, False, -1, decision_id)
+        if old_offer_id != decision.offer_id and block.states[decision.number] >= REDEEMED:
+            self.totals.add_count(old_day, decision.offer_id, True, 1, decision_id)
+            self.totals.add_count(old_day, old_offer_id, True, -1, decision_id)
+        return True
+
+    def record_outcome(
+        self, decision_id: str, redeemed: bool, now_s: float, age_s: float = 0.0, day: int = 0
+    ) -> OutcomeResult:
+        """A redemption counts on `day`, or by default on that of `age_s` before `now_s`."""
         prefix, _, index_text = decision_id.partition("-")
         try:
             block, index = self._blocks[prefix], int(index_text)
@@ -159,13 +193,13 @@ class OpenDecisions:
         delay_bin = bisect.bisect_left(_DELAY_BIN_END_S, delay_s)
         block.states[index] = FIRST_DELAY_BIN + delay_bin
         self._learner.add_redemption(offer_id, decision_s, delay_bin, block.levels[index])
-        self.totals.add_redemption(
-            offer_id or block.uncoded_offer_ids.get(index, ""), now_s - age_s + self.campaign_offset_s
-        )
+        day = day or self.totals.find_day(now_s - age_s + self.campaign_offset_s)
+        billed_id = offer_id or block.uncoded_offer_ids.get(index, "")
+        self.totals.add_count(day, billed_id, True, 1, f"{prefix}-{index_text}")  # No subclass of `str` is encoded.
         self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
 
-    def withdraw_decision(self, decision_id: str) -> bool:
+    def withdraw_decision(self, decision_id: str, day: int = 0) -> bool:
         """Forget an unserved decision of `add_checkout`. Return False if it is evicted or has an outcome."""
         prefix, _, index_text = decision_id.partition("-")
         block, index = self._blocks.get(prefix), int(index_text)
@@ -175,7 +209,8 @@ class OpenDecisions:
         block.states[index] = ABSENT
         offer_id, decision_s = self._decode_entry(block, index)
         self._learner.remove_decision(offer_id, decision_s, block.levels[index])
-        self.totals.remove_print(offer_id, decision_s + self.campaign_offset_s)
+        offer_id = offer_id or block.uncoded_offer_ids.get(index, "")
+        self.totals.add_count(day or self.find_day(decision_s), offer_id, False, -1, None)
         return True
 
     def evict_blocks(self, now_s: float, unsaved: Records, excess_s: float = 0.0) -> None:

@@ -23,7 +23,7 @@ from fedbandit.client.storage.log_link import LogLink
 from fedbandit.client.storage.migrations import FORMAT_VERSION, list_new_tables
 from fedbandit.client.storage.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import sync_file, write_atomically
 
 FILE_NAME = "store.sqlite3"
 _LOST_INODE = -1
@@ -87,6 +87,9 @@ class Database:
             if self._was_locked_at_start and self._connection is None:
                 self._log_link.recover_log()
             mode = reader.select_owner_mode(self._path)
+            if mode is not ReadMode.WITHOUT_LOG and self.is_synced:
+                with suppress(OSError):  # A crashed process has left commits unsynced. A write reports a disk fault.
+                    sync_file(self._log_paths[0])
             records = reader.read_tables(self._path, set(Table) - {Table.INCREMENTS}, mode)
             self._committed_number = records.snapshot_number
         return records

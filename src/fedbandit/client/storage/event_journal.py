@@ -1,12 +1,13 @@
 """Appends decisions and outcomes to a file until a commit holds them. It needs no fsync, and survives only a crash.
 
 Events have consecutive positions, and each snapshot saves the position that it has reached. A start replays the events
-from there. Two files take turns: one is written again from its start once a commit holds all of its events.
+from there. Two files take turns: one is written again from its start once a synced commit holds all of its events.
 
 Invariants:
 - The writing thread follows a fixed grid, and waits for no step, no padding, no commit and no decision.
 - No step waits for a write, and each write makes the same calls whatever the events. So request times do not show them.
 - An event is replayed only if the saved state has every earlier one.
+- An event that an export has synced in these files stays durable: it leaves them only after a synced commit.
 """
 
 import logging
@@ -29,7 +30,7 @@ from fedbandit.client.storage.records import Records, Section
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import StorageError
-from fedbandit.protocol.files import write_private_file
+from fedbandit.protocol.files import write_atomically, write_private_file
 from fedbandit.protocol.limits import NO_MATCH_LEVEL
 
 logger = logging.getLogger(__name__)
@@ -44,6 +45,10 @@ _HEADER = struct.Struct("<II")
 _ENCODER = msgspec.msgpack.Encoder(enc_hook=str)  # For subclasses of `str`, such as `numpy.str_`.
 
 
+Count = tuple[str, int, str, bool, int, str | None]
+"""A change of the daily totals: the series' ID, and then the arguments of `DailyTotals.add_count`."""
+
+
 class DecisionEvent(msgspec.Struct, array_like=True, gc=False, tag=0):
     """Times are elapsed times. `decision_id` and `offer_id` are None if no offer was eligible."""
 
@@ -54,6 +59,10 @@ class DecisionEvent(msgspec.Struct, array_like=True, gc=False, tag=0):
     match_level: int = NO_MATCH_LEVEL
     age_s: float = 0.0
     """How long before `time_s` a terminal made the decision."""
+    counts: list[Count] | None = None
+    """Like those of other events, None in the journal of release 0.4.0."""
+    is_provisional: bool = False
+    """Whether the decision is known only from its outcome."""
 
 
 class OutcomeEvent(msgspec.Struct, array_like=True, gc=False, tag=1):
@@ -63,18 +72,20 @@ class OutcomeEvent(msgspec.Struct, array_like=True, gc=False, tag=1):
     redeemed: bool
     age_s: float = 0.0
     """How long before `time_s` a terminal took the outcome."""
+    counts: list[Count] | None = None
 
 
 class WithdrawalEvent(msgspec.Struct, array_like=True, gc=False, tag=2):
     time_s: float
     checkout_id: str
+    counts: list[Count] | None = None
 
 
 Event = DecisionEvent | OutcomeEvent | WithdrawalEvent
 
 
 class _Batch(msgspec.Struct, array_like=True):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     position: int
     events: list[Event]
 
@@ -90,15 +101,17 @@ class EventJournal:
     """One thread at a time appends to `events` or calls `save_position`, and one calls `write_events`."""
 
     def __init__(self, directory: Path, is_directory_locked: Callable[[], bool]) -> None:
-        self._paths = [directory.absolute() / f"{FILE_NAME}-events-{index}" for index in range(2)]
+        self._paths = list_paths(directory)
         self._is_directory_locked = is_directory_locked
         self.events: list[Event] = []
         """Those that are neither written nor committed."""
         self._lock = threading.Lock()
         """Keeps `_position` consistent with `events`. It is never held during I/O."""
         self._position = self._committed_position = self.snapshot_position = 0
+        self._synced_position = 0
         self._files: list[_File] = []
         """The one that is being written comes first."""
+        self._has_loaded_events = False
         self.error: str | None = None
         self.write_count = self.written_position = 0
         """The writes that have succeeded, and the position that the last one reached."""
@@ -107,16 +120,12 @@ class EventJournal:
 
     def load_events(self, saved: Records) -> None:
         """Set `events` to those that `saved` lacks."""
-        start = saved.decode_section(Section.JOURNAL_POSITION, int) or 0
         batches = [batch for path in self._paths for batch in _load_batches(path)]
-        events: list[Event] = []
-        for batch in sorted(batches, key=lambda each: each.position):
-            if (known_count := start + len(events) - batch.position) < 0:
-                self._delete_files()  # The events of a restored state would reach these positions.
-                break
-            events += batch.events[known_count:]
-        self._position = self._committed_position = self.snapshot_position = start
-        self.events[:] = events
+        self.events[:], has_gap = select_events(batches, saved)
+        if has_gap:
+            self._delete_files()  # The events of a restored state would reach these positions.
+        self._position = self._committed_position = self.snapshot_position = _get_position(saved)
+        self._has_loaded_events = bool(self.events)
 
     def start_thread(self) -> None:
         self._thread.start()
@@ -136,11 +145,15 @@ class EventJournal:
         self._committed_position = position
         self._discard_events(position)
 
+    def confirm_sync(self) -> None:
+        """Record that every commit so far survives a power cut."""
+        self._synced_position = self._committed_position
+
     def write_events(self) -> None:
         """A failure only sets `error`. The events then stay in memory."""
         with self._lock:
             position, events = self._position, self.events[:]
-        body = _ENCODER.encode(_Batch(1, position, events))
+        body = _ENCODER.encode(_Batch(2, position, events))
         content = memoryview(_HEADER.pack(len(body), zlib.crc32(body)) + body)[: None if events else 0]
         try:
             if self._files:
@@ -163,7 +176,8 @@ class EventJournal:
             self._close_files()
 
     def _append_batch(self, content: memoryview) -> None:
-        if self._files[1].end_position <= self._committed_position:
+        is_full = self._files[0].size + len(content) > MAX_FILE_BYTES  # With 10,000 decisions a second, in a benchmark.
+        if self._files[1].end_position <= (self._committed_position if is_full else self._synced_position):
             self._files[1].size = 0
             self._files = self._files[::-1]
         file = self._files[0]
@@ -177,7 +191,7 @@ class EventJournal:
         """`content` has the loaded events, unless they are committed. An earlier process keeps no link to the files."""
         if not self._is_directory_locked():
             raise OSError("the state directory is not locked")
-        write_private_file(self._paths[0], bytes(content))
+        (write_atomically if self._has_loaded_events else write_private_file)(self._paths[0], bytes(content))
         write_private_file(self._paths[1], b"")
         first = _File(os.open(self._paths[0], os.O_WRONLY), len(content))
         try:
@@ -215,16 +229,35 @@ class EventJournal:
         self._files = []
 
 
+def list_paths(directory: Path) -> list[Path]:
+    return [directory.absolute() / f"{FILE_NAME}-events-{index}" for index in range(2)]
+
+
+def select_events(batches: list[_Batch], saved: Records) -> tuple[list[Event], bool]:
+    """Return the consecutive events that follow `saved`, and whether a gap separates others from them."""
+    start = _get_position(saved)
+    events: list[Event] = []
+    for batch in sorted(batches, key=lambda each: each.position):
+        if (known_count := start + len(events) - batch.position) < 0:
+            return events, True
+        events += batch.events[known_count:]
+    return events, False
+
+
+def _get_position(saved: Records) -> int:
+    return saved.decode_section(Section.JOURNAL_POSITION, int) or 0
+
+
 def _load_batches(path: Path) -> list[_Batch]:
     """The committed state is complete without the journal, so an unreadable file counts as a deleted one."""
     try:
-        return retry_read(lambda: list(_read_batches(path)))
+        return retry_read(lambda: list(read_batches(path)))
     except StorageError as error:
         logger.warning("the events that followed the last commit are lost: %s", error)
         return []
 
 
-def _read_batches(path: Path) -> Iterator[_Batch]:
+def read_batches(path: Path) -> Iterator[_Batch]:
     """Stop at an incomplete write, or at the remains of an earlier use of the file."""
     with convert_read_errors(path), suppress(FileNotFoundError, NotADirectoryError):
         content = memoryview(path.read_bytes())

@@ -4,7 +4,6 @@ Invariant: it is applied only to a state that has every earlier change and no la
 """
 
 import zlib
-from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -12,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from fedbandit.client.storage.database import FILE_NAME
-from fedbandit.client.storage.database_reader import convert_read_errors, read_records
+from fedbandit.client.storage.database_reader import convert_read_errors
 from fedbandit.client.storage.records import Records, Table
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.files import write_private_file
@@ -30,11 +29,11 @@ class _Overflow(msgspec.Struct, frozen=True, array_like=True):
 
 class OverflowFile:
     def __init__(self, directory: Path) -> None:
-        self._path = directory.absolute() / f"{FILE_NAME}-overflow"
+        self.path = directory.absolute() / f"{FILE_NAME}-overflow"
 
     def write_records(self, records: Records, base_number: int) -> None:
         body = encode_message(_Overflow(1, base_number, records.snapshot_number, dict(records.tables)))
-        write_private_file(self._path, _compute_checksum(body) + body)
+        write_private_file(self.path, _compute_checksum(body) + body)
 
     def load_records(self, committed_number: int) -> Records:
         """Like `read_changes`, for the owner of the state directory."""
@@ -46,8 +45,8 @@ class OverflowFile:
     def read_changes(self, committed_number: int) -> Records:
         """Return the changes that the snapshot `committed_number` lacks, or raise `StorageError`."""
         records = Records()
-        with convert_read_errors(self._path), suppress(FileNotFoundError, NotADirectoryError):
-            content = self._path.read_bytes()
+        with convert_read_errors(self.path), suppress(FileNotFoundError, NotADirectoryError):
+            content = self.path.read_bytes()
             checksum, body = content[:_CHECKSUM_BYTES], content[_CHECKSUM_BYTES:]
             if checksum == _compute_checksum(body) and body:  # A power cut can leave it empty or incomplete.
                 overflow = decode_message(body, _Overflow)
@@ -57,14 +56,7 @@ class OverflowFile:
 
     def delete_file(self) -> None:
         with suppress(OSError):  # `load_records` ignores a file that a commit has superseded.
-            self._path.unlink()
-
-
-def read_saved_records(directory: Path, tables: Collection[Table]) -> Records:
-    """Return `tables` as a restart would load them, or raise `StorageError`. The store may be running."""
-    records = read_records(directory / FILE_NAME, {Table.SECTIONS, *tables})
-    records.apply_changes(OverflowFile(directory).read_changes(records.snapshot_number))
-    return records
+            self.path.unlink()
 
 
 def _compute_checksum(body: bytes) -> bytes:

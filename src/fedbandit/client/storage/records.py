@@ -50,6 +50,8 @@ class Section(enum.IntEnum):
     QUOTAS = 100
     FIRST_LAST_CHECKOUT = 10_000
     """Starts the range of `last_checkouts`, which has one row for each stream."""
+    FIRST_COUNT_CHUNK = 100_000
+    """Starts the range of `count_history`."""
     FIRST_DAY_TOTALS = 1_000_000
     """Starts the last range, that of `daily_totals`, which has one row for each day."""
 

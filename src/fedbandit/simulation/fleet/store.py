@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from fedbandit.client.budget.audit import read_increments
-from fedbandit.client.coupons.totals_files import read_store_rows
+from fedbandit.client.coupons.totals_export import read_store_rows
 from fedbandit.client.http.transport import Transport
 from fedbandit.client.results import OutcomeResult
 from fedbandit.client.storage.database import Database

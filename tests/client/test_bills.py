@@ -1,0 +1,268 @@
+"""The sum of any set of a store's exports equals independent books, through crashes, resends and restores."""
+
+import json
+import shutil
+from collections import Counter
+from datetime import date
+
+import msgspec
+import pytest
+from click.testing import CliRunner
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+
+from fedbandit.cli.main import main
+from fedbandit.client.coupons import count_history, totals_files, totals_sum
+from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
+from fedbandit.client.coupons.kept_outcomes import KeptOutcome, read_kept_outcomes
+from fedbandit.client.coupons.revisions import Part, format_revisions, parse_revisions
+from fedbandit.client.coupons.totals_files import EXPORT_NAMES, TotalsRow, format_csv
+from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.storage.database import Database
+from fedbandit.client.storage.records import Records, Table
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.spreadsheets.table import normalize_cell
+from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, SnapshotClient, Store, create_config
+from tests.client.test_event_journal import write_journal
+from tests.client.test_totals import get_day, read_counts, run_totals
+
+PREFIX = f"t{compute_store_tag(STORE_ID)}{7:010x}"
+REVISION = f"r{1:012x}-9"
+
+
+def export_totals(store, directory):
+    """Write what `fedbandit coupons totals store.toml` prints to a new file in `directory`. The store keeps running."""
+    directory.mkdir(exist_ok=True)
+    config_path = store.directory.with_name("store.toml")
+    config_path.write_bytes(msgspec.toml.encode(create_config(state_directory=str(store.directory))))
+    result = CliRunner().invoke(main, ["coupons", "totals", str(config_path)], catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    (path := directory / f"{len(list(directory.iterdir()))}.csv").write_bytes(result.stdout_bytes)
+    return path
+
+
+def sum_by_day(*arguments):
+    rows = run_totals(*arguments)[1:]
+    return {(date.fromisoformat(day), offer_id): (int(prints), int(count)) for day, offer_id, prints, count in rows}
+
+
+def write_export(path, rows):
+    path.write_bytes(b"".join(format_csv(EXPORT_NAMES, rows)))
+    return path
+
+
+class Books:
+    """What the terminals and the customers know, without the store's help."""
+
+    def __init__(self):
+        self.prints, self.redemptions = {}, {}
+        """The day and the offer, by coupon code."""
+
+    def sum_by_day(self):
+        prints, redemptions = Counter(self.prints.values()), Counter(self.redemptions.values())
+        return {key: (prints[key], redemptions[key]) for key in prints + redemptions}
+
+
+ACTIONS = ["print", "print offline", "deliver", "redeem", "redeem", "redeem ID", "withdraw", "export", "export"]
+ACTIONS += ["crash", "save", "wait", "back up", "restore"]
+
+
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(st.lists(st.tuples(st.sampled_from(ACTIONS), st.integers(0, 5)), min_size=10, max_size=40))
+@example([(each, 0) for each in ("print offline", "wait", "redeem", "export", "deliver")])
+@example([(each, 0) for each in ("print offline", "wait", "redeem ID", "back up", "deliver", "restore")])
+@example([(each, 0) for each in ("print offline", "redeem", "back up", "deliver", "restore", "wait", "redeem")])
+def test_sum_of_all_exports_equals_the_books(tmp_path_factory, actions):
+    directory, books, offline, references = tmp_path_factory.mktemp("bill"), Books(), [], []
+    store = Store(Coordinator(ManualClock()), directory / "state", client_class=SnapshotClient)
+
+    def deliver_reports():
+        for decision, time_s in offline:
+            store.client.import_decision(decision, time_s)
+
+    for index, (action, number) in enumerate(actions):
+        day, offer_id = get_day(store.clock.true_s), OFFER_IDS[number % len(OFFER_IDS)]
+        if action == "print":
+            references.append((store.client.select_offer([offer_id]).coupon_code, None))
+            books.prints[references[-1][0]] = day, offer_id
+        elif action == "print offline":
+            offline.append((OfflineDecision(PREFIX, len(offline), offer_id), store.clock.true_s - 1e-3))
+            references.append((Coupon.parse_reference(f"{PREFIX}-{len(offline) - 1}").code, offline[-1][0]))
+            books.prints[references[-1][0]] = day, offer_id
+        elif action == "deliver":
+            deliver_reports()
+        elif action.startswith("redeem") and references:
+            code, decision = references[number % len(references)]
+            if decision is not None and action == "redeem ID":
+                store.client.import_decision(decision, is_provisional=True)
+            if store.client.record_outcome(code, True) == "recorded":
+                books.redemptions.setdefault(code, (day, books.prints[code][1]))
+        elif action == "withdraw":
+            store.client.select_offer(checkout_id=(checkout_id := f"c{index:024x}-1"))
+            write_journal(store)
+            export_totals(store, directory / "exports")
+            store.client.withdraw_checkout(checkout_id)
+        elif action in ("save", "wait"):
+            store.skip_time(11 if action == "save" else 19 * HOUR_S)
+        write_journal(store)
+        if action in ("export", "restore"):
+            export_totals(store, directory / "exports")
+        if action == "back up":
+            shutil.rmtree(directory / "backup", ignore_errors=True)
+            shutil.copytree(store.directory, directory / "backup")
+        elif action == "crash":
+            store.restart_after_crash()
+        elif action == "restore" and (directory / "backup").exists():
+            deliver_reports()  # Otherwise no state would ever have both a coupon's redemption and its offer.
+            write_journal(store)
+            export_totals(store, directory / "exports")
+            store.crash_client()
+            shutil.rmtree(store.directory)
+            shutil.copytree(directory / "backup", store.directory)
+            store.start_client()
+    deliver_reports()
+    store.client.close()
+    export_totals(store, directory / "exports")
+    expected = books.sum_by_day()
+    assert sum_by_day(directory / "exports") == expected
+    for day in {day for day, _ in expected}:
+        selected = sum_by_day(directory / "exports", f"--first-day={day}", f"--last-day={day}")
+        assert selected == {key: counts for key, counts in expected.items() if key[0] == day}
+
+
+def test_exports_of_a_crashed_store_have_its_journal(store, tmp_path):
+    store.serve_customers(3, eligible_offer_ids=["apple"])
+    store.client.record_outcome(code := Coupon(f"{compute_store_tag('other')}{0:010x}", False, 0).code, True)
+    write_journal(store)
+    store.crash_client()
+    before = export_totals(store, tmp_path / "exports")
+    assert sum_by_day(before) == {(get_day(store.clock.true_s), "apple"): (3, 3)}
+    assert [each.coupon_code for each in read_kept_outcomes(store.directory)] == [code]
+    store.start_client()
+    assert export_totals(store, tmp_path / "exports").read_bytes() == before.read_bytes()
+
+
+def test_redemption_counts_without_an_offer_until_its_terminal_reports(store):
+    day, code = get_day(store.clock.true_s), Coupon.parse_reference(f"{PREFIX}-0").code
+    assert store.client.record_outcome(code, True) == "recorded"
+    assert read_counts(store) == {(day, ""): (0, 1)}
+    store.start_client()
+    store.skip_time(DAY_S)
+    store.client.import_decision(OfflineDecision(PREFIX, 0, "apple"), store.clock.true_s - DAY_S)
+    assert read_counts(store) == {(day, "apple"): (1, 1)}
+
+
+def test_redemption_that_release_0_4_has_kept_counts_once(store):
+    store.client.close()
+    database, changes = Database(store.directory), Records()
+    outcome = KeptOutcome(1, Coupon.parse_reference(f"{PREFIX}-0").code, True, 0.0)
+    changes.put_row(Table.KEPT_OUTCOMES, 1, msgspec.structs.astuple(outcome)[:4])
+    database.commit_records(changes, is_durable=True)
+    database.close()
+    for _ in range(2):
+        store.start_client()
+        assert read_counts(store) == {(get_day(store.clock.true_s), ""): (0, 1)}
+
+
+def test_report_corrects_the_day_and_the_offer_of_a_misread_scan_also_in_the_log(coordinator, tmp_path):
+    store = Store(coordinator, tmp_path / "state", decision_log_path=tmp_path / "log")
+    now_s, decision = store.clock.true_s, OfflineDecision(PREFIX, 0, "apple")
+    decision_id = store.client.import_decision(decision._replace(offer_id="app"), now_s - DAY_S, is_provisional=True)
+    store.client.import_outcome(decision_id, True, now_s - DAY_S)
+    store.client.import_decision(decision, now_s - 2 * DAY_S)
+    days = get_day(now_s - 2 * DAY_S), get_day(now_s - DAY_S)
+    assert read_counts(store) == {(days[0], "apple"): (1, 0), (days[1], "apple"): (0, 1)}
+    events = [json.loads(line) for line in (tmp_path / "log").read_text().splitlines()]
+    logged = [(each["event"], get_day(each["time_s"])) for each in events]
+    assert logged == [("decision", days[1]), ("outcome", days[1]), ("correction", days[0])]
+
+
+def test_journal_keeps_its_days_through_a_long_downtime(coordinator, tmp_path):
+    store = Store(coordinator, tmp_path / "state", decision_log_path=tmp_path / "log")
+    day, checkout_id = get_day(store.clock.true_s), f"c{1:024x}-1"
+    store.serve_customers(2, eligible_offer_ids=["apple"])
+    store.client.select_offer(["apple"], checkout_id=checkout_id)
+    write_journal(store)
+    store.crash_client()
+    store.clock.true_s, store.clock.monotonic_s = store.clock.true_s + 5 * DAY_S, 0.0
+    store.start_client()
+    store.client.withdraw_checkout(checkout_id)
+    assert read_counts(store) == {(day, "apple"): (2, 2)}
+    assert {get_day(json.loads(line)["time_s"]) for line in (tmp_path / "log").read_text().splitlines()[:-1]} == {day}
+
+
+def test_fingerprints_expire_and_their_number_is_limited(monkeypatch):
+    saved, history = Records(), count_history.CountHistory(Records())
+    for day in range(1, 100):
+        for index in range(count_history.CHUNK_COUNT_LIMIT):
+            history.add_count(("series", day, "apple", True, 1, f"{day}-{index}"))
+        history.save_state(changes := Records())
+        saved.apply_changes(changes)
+        history = count_history.CountHistory(saved)
+    assert {count[1] for count in count_history.read_history(saved)} == set(range(65, 100))
+    for index in range(count_history.CHUNK_COUNT_LIMIT * (count_history.MAX_CHUNK_COUNT + 3)):
+        history.add_count(("series", 100, "apple", True, 1, str(index)))
+    history.save_state(changes := Records())
+    saved.apply_changes(changes)
+    indexes = sorted(int(count[5]) for count in count_history.read_history(saved))
+    assert indexes == list(range(3 * count_history.CHUNK_COUNT_LIMIT, index + 1))
+
+
+IDS = st.text(st.characters(exclude_categories=["Cs"], exclude_characters="\n\r"), min_size=1, max_size=64)
+ODD_IDS = st.sampled_from(["4E+12", "'4E+12", "#N/A", "=1+1", "'=1", "--", "Total", "a  b", 'a"b,c', "prints", "'"])
+
+
+@settings(deadline=None, derandomize=True)
+@given(IDS.filter(str.isprintable).filter(str.strip) | ODD_IDS, IDS | ODD_IDS, st.dates(), st.booleans())
+def test_sum_accepts_whatever_a_store_exports(tmp_path_factory, store_id, offer_id, day, is_saved_again):
+    path = write_export(tmp_path_factory.mktemp("bill") / "a.csv", [TotalsRow(store_id, day, offer_id, 5, 4, REVISION)])
+    if is_saved_again and day.year < 5000 and normalize_cell(offer_id, False) == offer_id:
+        path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n"))
+    assert run_totals(path, "--by=date")[1:] == [[str(day), "5", "4"]]
+
+
+def test_sum_accepts_the_carriage_return_that_release_0_4_has_exported(tmp_path):
+    path = write_export(tmp_path / "a.csv", [])
+    path.write_bytes(
+        path.read_bytes() + f"1,2027-03-01,tea,1,0,{REVISION}\n1,2027-03-01,tea\r,1,1,{REVISION}\n".encode()
+    )
+    assert run_totals(path, "--by=offer_id")[1:] == [["tea", "2", "1"]]
+
+
+def test_directory_and_concatenation_give_the_same_sum_in_small_buffers(tmp_path, monkeypatch):
+    monkeypatch.setattr(totals_files, "MAX_PART_BYTES", 100)
+    monkeypatch.setattr(totals_sum, "MAX_BUFFERED_SUM_COUNT", 2)
+    (tmp_path / "totals" / "north").mkdir(parents=True)
+    paths = [
+        write_export(
+            tmp_path / "totals" / "north" / f"{store}-{last}.CSV",
+            [
+                TotalsRow(str(store), date(2027, 3, day), offer_id, 2, 1, f"r{store:012x}-9")
+                for day in range(1, last + 1)
+                for offer_id in OFFER_IDS
+            ],
+        )
+        for store in range(3)
+        for last in range(1, 5)
+    ]
+    (tmp_path / "all.txt").write_bytes(b"".join(path.read_bytes() for path in paths))
+    (tmp_path / "totals" / ".partial.csv").write_text("store_id,da")
+    expected = {(date(2027, 3, day), offer_id): (6, 3) for day in range(1, 5) for offer_id in OFFER_IDS}
+    assert sum_by_day(tmp_path / "totals", paths[0]) == sum_by_day(tmp_path / "all.txt") == expected
+    (tmp_path / "empty").mkdir()
+    assert "there is no .csv file" in run_totals(tmp_path / "empty", exit_code=1)
+
+
+@pytest.mark.parametrize(("series_count", "fingerprint_count"), [(1, 0), (1, 9_000), (3_000, 1), (3, 1_500)])
+def test_revision_cells_fit_a_spreadsheet_and_keep_every_count(series_count, fingerprint_count):
+    parts = [
+        Part(f"{index:012x}", 9, index + 1, -1, f"R{index:011}" * fingerprint_count) for index in range(series_count)
+    ]
+    rows, merged = list(format_revisions(parts)), {}
+    for part in (part for *counts, cell in rows for part in parse_revisions(cell, *counts)):
+        old = merged.get(part.series_id, Part(part.series_id, 9, 0, 0))
+        merged[part.series_id] = Part(
+            *part[:2], *(first + second for first, second in zip(old[2:], part[2:], strict=True))
+        )
+    assert list(merged.values()) == parts
+    assert max(len(cell) for *_, cell in rows) < 32_767
