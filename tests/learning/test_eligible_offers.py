@@ -18,7 +18,8 @@ def test_best_of_many_eligible_offers_has_the_highest_index(offer_count, eligibl
     for _ in range(3_000):
         eligible_ids = dict.fromkeys(rng.sample(offer_ids, eligible_count))
         selected_id = ranking.select_best_offer(eligible_ids)
-        assert selected_id == next((each for each in ranking.sort_offers() if each in eligible_ids), None)
+        indexes = dict(zip(ranking.columns, ranking._list_indexes(), strict=True))
+        assert indexes[selected_id] == max(indexes.get(each, 0.0) for each in eligible_ids)
         ranking.add_decision(selected_id)
         if rng.random() < 0.1:
             ranking.add_decision(str(column := rng.randrange(offer_count)))
@@ -43,3 +44,18 @@ def test_leader_has_the_highest_index_in_every_block(offer_count):
                 ranking.add_decision(ranking.leader_id or "")
         scores = [ranking._compute_index(each) for each in range(offer_count)]
         assert (0.0 if ranking.leader_id is None else scores[int(ranking.leader_id)]) == pytest.approx(max(scores))
+
+
+@pytest.mark.parametrize("interval_s", [0.001, 0.01, 1.0])
+def test_offers_are_sorted_by_their_rates_also_while_a_poor_one_is_due_for_a_test(interval_s):
+    rng, learner, rates, now_s = random.Random(0), StoreLearner(0.0), {"a": 0.01, "b": 0.15, "c": 0.3}, 0.0
+    learner.set_offers(Catalogue(tuple(Offer(each, number) for number, each in enumerate(rates))), None, now_s)
+    for offer_id, rate in rates.items():
+        for _ in range(2_000):
+            learner.advance(now_s := now_s + interval_s)
+            learner.add_checkout(offer_id)
+            if rng.random() < rate:
+                learner.add_redemption(offer_id, now_s, 0)
+    learner.advance(now_s + 700)
+    assert learner.ranking.leader_id == "a" and learner.ranking.sort_offers() == ["c", "b", "a"]
+    assert learner.compute_level_values(list(rates)).argmax(axis=0).tolist() == [2] * 8

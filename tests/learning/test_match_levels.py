@@ -16,7 +16,7 @@ from fedbandit.learning.store.matching.parameters import MATCHING, Hypothesis
 from fedbandit.learning.store.matching.refresh import create_initial_lifts
 from fedbandit.learning.store.saved_state import decode_state
 from fedbandit.protocol.clock import DAY_S
-from tests.learning.matched_store import LEVEL_SHARES, MatchedStore
+from tests.learning.matched_store import LEVEL_SHARES, MatchedStore, score_levels
 from tests.learning.samples import create_catalogue
 
 BASE_RATES = np.array([0.02, 0.018, 0.015, 0.015, 0.012, 0.01, 0.008, 0.005])
@@ -139,7 +139,7 @@ def test_saved_state_keeps_the_lifts_in_a_size_that_depends_on_no_level():
     for learner in (store.learner, StoreLearner.load(store.learner.dump())):
         store.learner = learner
         store.set_catalogue(store.catalogue)
-        scores.append(store.learner.ranking.score_levels(list("01234567")))
+        scores.append(score_levels(store.learner.ranking, list("01234567")))
     assert scores[1] == pytest.approx(scores[0], rel=1e-3)
 
 
@@ -155,7 +155,7 @@ def test_selection_finds_the_highest_score_among_the_eligible_offers(seed, eligi
         selected = store.learner.ranking.select_matched_offer(
             dict(zip(offer_ids, levels.tolist(), strict=True)), eligible
         )
-        scores = store.learner.ranking.score_levels(offer_ids)[np.arange(len(offer_ids)), levels]
+        scores = score_levels(store.learner.ranking, offer_ids)[np.arange(len(offer_ids)), levels]
         assert scores[offer_ids.index(selected)] > 0.9 * scores.max() if offer_ids else selected is None
 
 
@@ -165,7 +165,7 @@ def test_extreme_outcomes_and_lifts_leave_scores_positive_and_finite(redeemed_sh
     rates = np.outer([redeemed_share, 1 - redeemed_share] * 4, np.ones(3))
     store = MatchedStore(rates, replace(create_catalogue(3), level_lifts=level_lifts), level_shares=np.full(8, 1 / 8))
     store.serve_checkouts(3_000, interval_s=600.0)
-    scores = store.learner.ranking.score_levels(list("012"))
+    scores = score_levels(store.learner.ranking, list("012"))
     assert np.isfinite(scores).all() and (scores > 0).all()
     assert store.serve_checkouts(500) < 0.05
 

@@ -11,6 +11,7 @@ from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.learning.store.matching import ranking as ranking_module
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_OFFER_COUNT
+from tests.learning.matched_store import score_levels
 from tests.learning.test_match_levels import LIFTS, MatchedStore
 
 OFFER_COUNT = 10
@@ -35,7 +36,7 @@ def test_choice_has_the_highest_score_also_for_a_new_level(seed, listed_count, m
         selected = ranking.select_matched_offer(levels, eligible)
         assert eligible is None or selected in eligible
         assert scores[selected][levels.get(selected, 0)] == pytest.approx(expected)
-        assert ranking.score_levels([selected])[0] == pytest.approx(scores[selected])
+        assert score_levels(ranking, [selected])[0] == pytest.approx(scores[selected])
         ranking.add_exposure(ranking.columns[selected], 1.0)
         if rng.random() < 0.2:
             ranking.add_redemption(ranking.columns[selected])

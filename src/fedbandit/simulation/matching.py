@@ -68,12 +68,21 @@ class PopulationLifts:
             )
         return self._arrays
 
-    def refresh_stores(
-        self, stores: IntArray, evidence: Table, refresh: Refresh, priors: StorePriors, slots: IntArray
-    ) -> None:
-        cells, ended_forms = self.state.cells.take(stores, axis=1), self.state.ended_forms.take(stores, axis=1)
-        state = MatchState(cells, ended_forms, self.state.totals.take(stores, axis=1))
+    def copy_state(self, stores: IntArray) -> MatchState:
+        state = MatchState._make(each.take(stores, axis=1) for each in self.state)
         state.totals[: layout.SLOPE_PRECISION] = 1.0
+        return state
+
+    def refresh_stores(
+        self,
+        stores: IntArray,
+        state: MatchState,
+        evidence: Table,
+        refresh: Refresh,
+        priors: StorePriors,
+        slots: IntArray,
+    ) -> None:
+        """`state` is from `copy_state`."""
         self._factors[stores] = refresh_lifts(
             state, evidence, refresh, priors, slots, self._initial_lifts, parameters.MATCHING
         )

@@ -9,8 +9,10 @@ from fedbandit.learning.store import cohorts, parameters
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.active_offers import compute_relative_values
 from fedbandit.learning.store.index import compute_index
+from fedbandit.learning.store.matching.exploration import find_top_lifts
 from fedbandit.learning.store.matching.ranking import BATCH_GROWTH
 from fedbandit.learning.store.pacing import summarize_offers
+from fedbandit.learning.store.point_masses import NO_LIFTS
 from fedbandit.learning.store.posterior import refresh_posterior
 from fedbandit.learning.store.priors import Offers, StorePriors
 from fedbandit.learning.view import delay
@@ -249,11 +251,13 @@ class StorePopulation:
             if not self._is_delayed:
                 evidence[layout.REPORT_COUNT] += new_redeemed
                 schedule[layout.NEW_REPORT_COUNT] = new_redeemed.sum(axis=1)
+            lifts = None if self.lifts is None else self.lifts.copy_state(stores)
+            top_lifts = NO_LIFTS if lifts is None else find_top_lifts(lifts)
             refresh = refresh_posterior(
-                evidence, schedule, self.priors, slots, self._offer_facts, due_s[chunk], parameters.STORE
+                evidence, schedule, self.priors, slots, self._offer_facts, due_s[chunk], parameters.STORE, top_lifts
             )
-            if self.lifts is not None:
-                self.lifts.refresh_stores(stores, evidence, refresh, self.priors, slots)
+            if self.lifts is not None and lifts is not None:
+                self.lifts.refresh_stores(stores, lifts, evidence, refresh, self.priors, slots)
             if self.quotas is not None:
                 matched_share = float(self.lifts is not None)
                 summary = summarize_offers(

@@ -14,6 +14,7 @@ from typing import Self
 
 import numpy as np
 
+from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.store import cohorts
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.active_offers import ActiveOffers, Selection
@@ -93,6 +94,11 @@ class StoreLearner:
     def rates(self) -> dict[str, float]:
         """The posterior mean of each active offer's redemption rate at the last refresh, without its cycle."""
         return dict(zip(self.prior_values, self._rates.tolist(), strict=False))
+
+    def compute_level_values(self, offer_ids: list[str]) -> FloatArray:
+        """Return the expected values of these active offers, by offer and level. They explore nothing."""
+        columns = [self.ranking.columns[offer_id] for offer_id in offer_ids]
+        return (self._lifts.get_lifts()[:, columns] * self.ranking.compute_expected_values()[columns]).T
 
     def set_clock_offset(self, offset_s: float, downtime_end_s: float | None = None) -> None:
         """Set campaign time minus the clock of `decision_s`. Evidence keeps its age when that corrects a clock.

@@ -46,6 +46,8 @@ class StoreParameters(NamedTuple):
     wrong_view_odds: float = 0.01  # That it is partly wrong, and that it is wholly wrong.
     alone_variance: float = 0.4  # Between a store's offers, without the view.
     missed_best_probability: float = 0.003  # That the store's best offer is one that the view rules out.
+    unmatched_odds: float = 1.0  # That an unknown offer which few customers match is the best,
+    unmatched_offer_count: float = 6.0  # and the number of such offers at which they have half of these odds.
 
 
 STORE = StoreParameters()

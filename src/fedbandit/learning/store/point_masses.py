@@ -10,7 +10,7 @@ import numpy as np
 from fedbandit.learning.arrays import BoolArray
 from fedbandit.learning.constants import OUTLIER_PROBABILITY
 from fedbandit.learning.store.history import History
-from fedbandit.learning.store.likelihood import TINY, compute_odds, dot_offers
+from fedbandit.learning.store.likelihood import TINY, compute_odds, dot_offers, sum_offers
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import LAST, Table, sum_suffixes
 from fedbandit.learning.store.trust import UsualRates, ViewPrior
@@ -24,14 +24,30 @@ UNREDEEMED_SHARE = 0.02
 """Of the decisions, for an offer that is never redeemed but would pay at that rate."""
 
 
+class TopLifts(NamedTuple):
+    """Where each offer competes best if checkouts have match levels.
+
+    Attributes:
+        lifts: The highest lift that the offer has at more than a few checkouts.
+        unmatched_shares: From 0 to 1, how far it lacks the levels at which other offers win.
+    """
+
+    lifts: Table
+    unmatched_shares: Table
+
+
+NO_LIFTS = TopLifts(np.ones((1, 1), np.float32), np.zeros((1, 1), np.float32))
+
+
 class Posterior(NamedTuple):
     """
     Attributes:
         redeemed, expected: By cohort, as the filter has taken them.
         unit: The present redemption rate that a relative rate of 1 stands for.
         ratio: The relative rate of each offer's likelier mode.
-        best_ratio: The relative rate at which an offer would earn as much as the store's best.
+        best_ratio: The relative rate at which an offer would earn as much as the store's best, each at its top lift.
         rise_ratio: The relative rate of the point mass.
+        unmatched_shares: Those of `TopLifts`, as far as the chain neither knows the mean nor is measuring it.
     """
 
     redeemed: Table
@@ -42,6 +58,7 @@ class Posterior(NamedTuple):
     ratio: Table
     best_ratio: Table
     rise_ratio: Table
+    unmatched_shares: Table
 
 
 def compute_outlier_odds(
@@ -54,6 +71,16 @@ def compute_outlier_odds(
     view_tail, alone_tail = compute_tail_probability(log_ratios, variances)
     alone_probability = usual.alone_probability + parameters.missed_best_probability / rise_ratio.shape[1]
     odds: Table = view.outlier_probability + tail_share * view_tail + has_view * alone_probability * alone_tail
+    return odds
+
+
+def compute_unmatched_odds(posterior: Posterior, parameters: StoreParameters) -> Table:
+    """Return the prior odds that an offer is the best although few customers match it, as a coupon for any basket is.
+
+    Levels do not describe such an offer, so nothing but a test or the view's evidence shows its rate.
+    """
+    shares = posterior.unmatched_shares
+    odds: Table = parameters.unmatched_odds * shares / (1.0 + sum_offers(shares) / parameters.unmatched_offer_count)
     return odds
 
 

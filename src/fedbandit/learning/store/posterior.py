@@ -15,7 +15,7 @@ from fedbandit.learning.store.dynamics import Dynamics, estimate_excess_drift
 from fedbandit.learning.store.history import History, filter_cohorts
 from fedbandit.learning.store.likelihood import TINY, clip_values, compute_odds, dot_offers, pool_cohorts, sum_offers
 from fedbandit.learning.store.parameters import StoreParameters
-from fedbandit.learning.store.priors import Offers, StorePriors
+from fedbandit.learning.store.priors import Offers, StorePriors, compute_unknown_shares
 from fedbandit.learning.store.state import LAST, Table, get_cohort_rows, to_column
 from fedbandit.learning.store.trust import ViewPrior, fit_usual_rates
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -27,6 +27,7 @@ _MIN_EXPOSURE_PER_REDEMPTION = 0.1  # A redemption's decision may have been coun
 _MAX_DRIFT_OPEN_SHARE = 0.03
 _PRESENT_LEVEL_EXPONENT = 8
 _OUTLIER_SQUARE = 10.0
+_MEASURED_PENDING_SHARE = 0.05
 _MAX_PAUSED_COUNT = 60.0  # Keeps odds within the range of 32-bit floats.
 _MIN_DELAY_MEMORY_S = 12 * HOUR_S
 _OPEN_MEAN_DELAY_COUNT = 4.0  # Reports may also arrive after a window that is too short.
@@ -40,6 +41,8 @@ class Refresh(NamedTuple):
         merge, report_retention: What to do to the evidence of offers that were not refreshed.
         reported_shares: The share of an offer's exposure whose redemptions have been reported.
         elapsed_s: Since the previous refresh.
+        values: Those of `Offers`.
+        unmatched_shares: Those of `point_masses.Posterior`.
     """
 
     index_table: Table
@@ -48,6 +51,8 @@ class Refresh(NamedTuple):
     report_retention: Table
     reported_shares: Table
     elapsed_s: FloatArray
+    values: Table
+    unmatched_shares: Table
 
 
 def refresh_posterior(
@@ -58,14 +63,17 @@ def refresh_posterior(
     offers: Offers,
     now_s: FloatArray,
     parameters: StoreParameters,
+    top_lifts: point_masses.TopLifts = point_masses.NO_LIFTS,
 ) -> Refresh:
     """Bring `evidence` and `schedule` to `now_s`. Each store has the prior in its entry of `slots`."""
     refresher = _Refresher(evidence, schedule, priors, slots, offers, now_s, parameters)
     redeemed, expected = refresher.weigh_cohorts()
     history = filter_cohorts(redeemed, expected, refresher.describe_dynamics(redeemed, expected), parameters)
-    index_table, rates = refresher.create_index_table(refresher.infer_rates(redeemed, expected, history))
+    posterior = refresher.infer_rates(redeemed, expected, history, top_lifts)
+    index_table, rates = refresher.create_index_table(posterior)
     shares, merge = refresher.compute_reported_shares(history), refresher.merge_cohorts(history)
-    return Refresh(index_table, rates, merge, refresher.report_retention, shares, refresher.elapsed_s)
+    retention, elapsed_s = refresher.report_retention, refresher.elapsed_s
+    return Refresh(index_table, rates, merge, retention, shares, elapsed_s, offers.values, posterior.unmatched_shares)
 
 
 class _Refresher:
@@ -125,6 +133,10 @@ class _Refresher:
         view_age_s = np.maximum(self._now_s[:, None] - priors.time_s[slots], 0.0).astype(np.float32)
         pending_variance = priors.pending_variance[slots] * compute_odds(view_age_s * (-1 / PENDING_LIFETIME_S))
         variance = np.maximum(priors.variance[slots] - pending_variance, _MIN_VARIANCE) + self._drift_per_s * view_age_s
+        self._unknown_shares, _ = compute_unknown_shares(np.log(self._prior_rate), priors.mean_variance[slots])
+        # Little evidence rules out a rate far above the others', so a chain that measures at all will show one.
+        pending_shares = pending_variance / (priors.mean_variance[slots] + TINY)
+        self._unknown_shares *= self._unknown_shares * compute_odds(pending_shares / -_MEASURED_PENDING_SHARE)
         loadings = priors.loadings[slots, : priors.factor_count[slots].max()]
         self._view = ViewPrior(self._prior_rate, variance, loadings, priors.outlier_probability[slots])
 
@@ -152,8 +164,11 @@ class _Refresher:
             first_cohort=cohorts.count_unused_cohorts(self._schedule),
         )
 
-    def infer_rates(self, redeemed: Table, expected: Table, history: History) -> point_masses.Posterior:
-        values = self._offers.values
+    def infer_rates(
+        self, redeemed: Table, expected: Table, history: History, top_lifts: point_masses.TopLifts
+    ) -> point_masses.Posterior:
+        values, lifts = self._offers.values, top_lifts.lifts
+        unmatched_shares = top_lifts.unmatched_shares * self._unknown_shares
         usual = fit_usual_rates(history, self._view, values, self._parameters)
         # A cohort's level is the present one as far as its reports have arrived, because a batch looks like a rise.
         shares = dot_offers(self._exposure, self._counted_shares) / (sum_offers(self._exposure) + TINY)
@@ -164,10 +179,10 @@ class _Refresher:
         )
         rate = np.where(history.episode_odds > 1.0, history.episode_rate, usual.rate) * unit
         rate = clip_values(rate, layout.MIN_RATE, layout.MAX_RATE)
-        best_rate = (rate * values).max(axis=1, keepdims=True) / values
-        rise_rate = np.maximum(np.minimum(constants.STORE.rise_ratio * best_rate, 1.0), rate)
+        best_rate = (rate * values * lifts).max(axis=1, keepdims=True) / (values * lifts)
+        rise_rate = np.maximum(np.minimum(constants.STORE.rise_ratio * best_rate, np.maximum(1.0 / lifts, 1.0)), rate)
         return point_masses.Posterior(
-            redeemed, expected, history, usual, unit, rate / unit, best_rate / unit, rise_rate / unit
+            redeemed, expected, history, usual, unit, rate / unit, best_rate / unit, rise_rate / unit, unmatched_shares
         )
 
     def create_index_table(self, posterior: point_masses.Posterior) -> tuple[Table, Table]:
@@ -223,6 +238,7 @@ class _Refresher:
         prior_odds[0] = point_masses.compute_outlier_odds(
             posterior, self._view, priors.tail_share[slots], np.isfinite(priors.stale_s[slots]), parameters
         )
+        prior_odds[0] += point_masses.compute_unmatched_odds(posterior, parameters)
         prior_odds[1:] += point_masses.compute_recovery_odds(posterior, self._view) * parameters.return_scale
         odds = point_masses.compute_rise_odds(posterior, prior_odds)
         best_probability = point_masses.compute_best_probability(

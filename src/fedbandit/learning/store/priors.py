@@ -6,6 +6,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IntArray
+from fedbandit.learning.store.likelihood import TINY
 from fedbandit.learning.store.state import DELAY_END_S, MAX_RATE, MIN_RATE, Table
 from fedbandit.learning.view import delay
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT, MAX_FACTOR_COUNT, MAX_TIME_BIN_COUNT, Prior
@@ -118,6 +119,12 @@ class StorePriors(NamedTuple):
         log_factors = (profile[:, None] @ self.cycle_loadings[slots])[:, 0]
         factors: Table = np.exp(np.minimum(np.maximum(log_factors, -_MAX_LOG_CYCLE_FACTOR), _MAX_LOG_CYCLE_FACTOR))
         return factors
+
+
+def compute_unknown_shares(log_rates: Table, variance: Table) -> tuple[Table, Table]:
+    """Return each mean's error `variance` over the variance between the offers' log rates, and the latter."""
+    offer_variance = log_rates.var(axis=-1, keepdims=True) + variance.mean(axis=-1, keepdims=True) + TINY
+    return np.minimum(variance / offer_variance, 1.0), offer_variance
 
 
 def _pad_rows(rows: FloatArray, row_count: int) -> FloatArray:

@@ -12,7 +12,17 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.store import parameters
 from fedbandit.learning.store.index import compute_fall_exponent, compute_index
-from fedbandit.learning.store.state import FALL_DEFICIT, MATURITY, NEW_COUNT, NEW_REDEEMED, SUCCESSES, TRIALS
+from fedbandit.learning.store.state import (
+    FALL_DEFICIT,
+    HORIZON,
+    INDEX_ROW_COUNT,
+    MATURITY,
+    NEW_COUNT,
+    NEW_REDEEMED,
+    RISE_ODDS,
+    SUCCESSES,
+    TRIALS,
+)
 
 INACTIVE = -math.inf
 SHORTLIST_LENGTH = 16
@@ -125,11 +135,18 @@ class Ranking:
         return best_id
 
     def sort_offers(self) -> list[str]:
-        """Return the active offers, highest index first."""
-        if self.leader_id is not None:
-            self._update_index(self._leader)
-        columns = sorted(range(len(self._indexes)), key=self._indexes.__getitem__, reverse=True)
-        return [self._offer_ids[column] for column in columns if self._indexes[column] != INACTIVE]
+        """Return the active offers, best first. Unlike the index, the order explores nothing."""
+        values = self.compute_expected_values()
+        return [self._offer_ids[column] for column in np.argsort(-values, kind="stable")[: np.count_nonzero(values)]]
+
+    def compute_expected_values(self) -> FloatArray:
+        """Return each offer's value times its posterior mean rate, or 0 if it is inactive."""
+        values = np.array(self._values, float)
+        columns = np.flatnonzero(values)
+        table = np.array([self._counters[column] for column in columns.tolist()]).reshape(-1, INDEX_ROW_COUNT).T
+        table[[HORIZON, RISE_ODDS]] = 0.0
+        values[columns] *= compute_index(*table, self._parameters)  # type: ignore[call-arg]
+        return values
 
     def list_counts(self) -> list[list[float]]:
         """Return each offer's decisions, and then each offer's redemptions."""

@@ -11,11 +11,13 @@ from fedbandit.learning.store import cohorts, pacing, parameters, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.active_offers import ActiveOffers
 from fedbandit.learning.store.matching import parameters as match_parameters
+from fedbandit.learning.store.matching.exploration import find_top_lifts
 from fedbandit.learning.store.matching.ranking import MatchedRanking
 from fedbandit.learning.store.matching.refresh import create_initial_lifts, refresh_lifts
 from fedbandit.learning.store.matching.state import MatchState
 from fedbandit.learning.store.paced_ranking import PacedRanking
 from fedbandit.learning.store.pacing import Quota
+from fedbandit.learning.store.point_masses import NO_LIFTS
 from fedbandit.learning.store.priors import StorePriors
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT
 
@@ -85,14 +87,13 @@ class RefreshJob:
         else:
             columns, has_inactive_offers = active.columns, len(active.columns) < len(values)
             active_evidence = evidence.take(columns, axis=2) if has_inactive_offers else evidence
+            lifts, match = self.lifts, match_parameters.MATCHING
+            active_lifts = lifts and lifts._replace(cells=lifts.cells.take(columns, axis=-1))
+            top_lifts = NO_LIFTS if active_lifts is None else find_top_lifts(active_lifts)
             refresh = posterior.refresh_posterior(
-                active_evidence, self.schedule, priors, _SLOTS, active.facts, times_s, parameters.STORE
+                active_evidence, self.schedule, priors, _SLOTS, active.facts, times_s, parameters.STORE, top_lifts
             )
-            if (lifts := self.lifts) is not None:
-                match, active_lifts = (
-                    match_parameters.MATCHING,
-                    lifts._replace(cells=lifts.cells.take(columns, axis=-1)),
-                )
+            if lifts is not None and active_lifts is not None:
                 initial_lifts = create_initial_lifts(self.level_lifts, MATCH_LEVEL_COUNT, match)
                 arguments = active_evidence, refresh, priors, _SLOTS, initial_lifts, match
                 factors[:, columns] = refresh_lifts(active_lifts, *arguments)[0]

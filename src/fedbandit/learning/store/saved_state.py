@@ -8,6 +8,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.store import migrations
 from fedbandit.learning.store import state as layout
+from fedbandit.learning.store.matching.fit import has_diverged
 from fedbandit.learning.store.matching.state import MatchState
 from fedbandit.learning.store.state import Table
 from fedbandit.protocol.errors import ProtocolError
@@ -73,7 +74,8 @@ def decode_state(data: bytes) -> SavedState:
 def _decode_lifts(arrays: tuple[bytes, bytes, bytes], offer_count: int) -> MatchState:
     empty = MatchState.create(1, MATCH_LEVEL_COUNT).select_columns(np.full(offer_count, -1))
     fields = zip(arrays, ("<f4", "<f8", "<f8"), empty, strict=True)
-    return MatchState._make(_decode_array(data, dtype).reshape(each.shape) for data, dtype, each in fields)
+    state = MatchState._make(_decode_array(data, dtype).reshape(each.shape) for data, dtype, each in fields)
+    return state._replace(ended_forms=empty.ended_forms) if has_diverged(state.ended_forms) else state
 
 
 def _decode_array(data: bytes, dtype: str) -> FloatArray:

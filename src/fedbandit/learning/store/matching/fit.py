@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.store.likelihood import TINY, compute_softmax
+from fedbandit.learning.store.likelihood import TINY, compute_softmax, sum_offers
 from fedbandit.learning.store.matching.parameters import MatchParameters
 from fedbandit.learning.store.state import Table
 
@@ -58,6 +58,18 @@ def sum_levels(values: Table) -> Table:
     return sums
 
 
+def _compute_min_rate(redeemed: Table, expected: Table) -> Table:
+    """Return the least multiple of `expected` from which a Newton step on its logarithm is at most about 1."""
+    rate: Table = (redeemed - _LINEARIZATION_SIZE) / (2.0 * expected + TINY)
+    return rate
+
+
+def has_diverged(forms: FloatArray) -> bool:
+    """Return whether `forms` put a shared lift beyond its limit, as those of a diverged fit of 0.4.0 do."""
+    log_lifts = np.linalg.solve(forms[..., :-2, :-2] + np.eye(forms.shape[-1] - 2), forms[..., :-2, -1:])
+    return bool(np.abs(log_lifts).max() > _MAX_LOG_LIFT)
+
+
 class Likelihood:
     """`forms` has the quadratic form of each hypothesis and store."""
 
@@ -89,12 +101,17 @@ class Likelihood:
         self.forms[..., -1, -1] += (constants + np.log(self._view_variance * self._base_precision)).sum(axis=(-1, -2))
 
     def _linearize_counts(self, counts: Counts) -> tuple[Table, Table, Table]:
-        """Return the cells' precisions and observed log rates, and the view's observation of their weighted mean."""
+        """Return the cells' precisions and observed log rates, and the view's observation of their weighted mean.
+
+        A fit is one Newton step from this point. From below, that step is the redemptions over the expected ones, which
+        has no limit. So the point explains about half of the redemptions of each level and each cell, or more.
+        """
         redeemed, expected, shares, lifts = counts
         size, offer_redeemed, offer_expected = _LINEARIZATION_SIZE, sum_levels(redeemed), sum_levels(expected * lifts)
         common = (offer_redeemed.sum(axis=-1) + size) / (offer_expected.sum(axis=-1) + size)
         rate = lifts * ((offer_redeemed + size) / (offer_expected + size / common[..., None]))
-        rate = (redeemed + size) / (expected + size / rate)
+        rate *= np.maximum(_compute_min_rate(sum_offers(redeemed), sum_offers(expected * rate)), 1.0)
+        rate = np.maximum((redeemed + size) / (expected + size / rate), _compute_min_rate(redeemed, expected))
         information, log_rate, mean_rate = expected * rate + TINY, np.log(rate), sum_levels(shares * rate)
         self._redemption_shares = shares * rate / mean_rate
         mean_observed = sum_levels(self._redemption_shares * log_rate) - np.log(mean_rate)

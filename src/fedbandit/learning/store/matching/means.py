@@ -17,6 +17,7 @@ from fedbandit.learning.store.likelihood import TINY, sum_offers
 from fedbandit.learning.store.matching import state as layout
 from fedbandit.learning.store.matching.fit import Counts, Lifts, sum_levels
 from fedbandit.learning.store.matching.parameters import MatchParameters
+from fedbandit.learning.store.priors import compute_unknown_shares
 from fedbandit.learning.store.state import Table
 
 _SLOPE_RANGE = (-0.2, 1.2)
@@ -39,8 +40,7 @@ def infer_mean_factors(
     lifts = np.exp(posterior.shared_log_lifts)
     mean_lifts = sum_levels(counts.shares * lifts)
     lifts, log_mean_lifts = lifts / mean_lifts, _center_offers(np.log(mean_lifts))
-    prior_variance = (log_rates**2 + variance).mean(axis=-1, keepdims=True)
-    unknown_shares = np.minimum(variance / prior_variance, 1.0)
+    unknown_shares, prior_variance = compute_unknown_shares(log_rates, variance)
 
     # The view has a part of the slope's effect, and the store's own counts show the rest.
     known_effects, unknown_effects = (1.0 - unknown_shares) * log_mean_lifts, unknown_shares * log_mean_lifts

@@ -100,12 +100,6 @@ class MatchedRanking(Ranking):
         elif value and self._levels:
             self._update_scores(column)
 
-    def score_levels(self, offer_ids: list[str]) -> FloatArray:
-        """Return the scores of these active offers, by offer and level."""
-        columns = [self.columns[offer_id] for offer_id in offer_ids]
-        scores: FloatArray = (self._factors * self._list_indexes())[:, columns].T
-        return scores
-
     def _find_best_pair(self, match_levels: Mapping[str, int], offer_ids: Collection[str] | None) -> _Pair:
         """It takes time in proportion to the matches and the eligible offers, and usually much less."""
         get_level, best = match_levels.get, None

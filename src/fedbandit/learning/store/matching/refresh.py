@@ -7,6 +7,7 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray, IndexArray, IntArray
 from fedbandit.learning.store import state as offer_layout
 from fedbandit.learning.store.likelihood import TINY, compute_log_marginal, compute_odds, sum_offers
+from fedbandit.learning.store.matching import exploration
 from fedbandit.learning.store.matching import state as layout
 from fedbandit.learning.store.matching.fit import Counts, Lifts, Likelihood, sum_levels
 from fedbandit.learning.store.matching.means import infer_mean_factors
@@ -17,10 +18,9 @@ from fedbandit.learning.store.priors import StorePriors
 from fedbandit.learning.store.state import Table
 from fedbandit.protocol.clock import DAY_S
 
-_POOLED_SAMPLE_COUNT = 4.0  # The samples that the shares over all offers stand for in one offer's.
 _STORE_LEVEL_VARIANCE = 0.05  # Of a store's shared log lift around the chain's.
 _OTHER_LEVEL_SIZE = 0.7  # The shape of their ratio's prior, if the store's levels mean something else.
-_MIN_SAMPLE_COUNT = 1e-3
+_OBSERVED_RATE_SIZE = 10.0  # The decisions without a redemption that an observed rate starts with.
 _ENDED_COMMON_VARIANCE = 1.0  # Of the common factor of the offers that end together.
 
 
@@ -85,6 +85,9 @@ def refresh_lifts(
     view = np.log(view_rates), priors.mean_variance[slots, None]
     means = infer_mean_factors(own_counts, chain_counts * trust, posterior, view, state.totals, parameters)
     means **= matched_shares[..., None]  # A call without levels has the lift 1.
+    # The posterior's rate is the mean rate over `means`, and must stay below 1 whatever the store observes.
+    observed_rates = sum_levels(own_counts.redeemed) / (sum_levels(decision_count) + _OBSERVED_RATE_SIZE)
+    means = np.maximum(means, np.minimum(2.0 * observed_rates, 1.0))
     lifts *= means / sum_levels(counts.shares * lifts)
 
     # Earlier decisions count with the new lifts too.
@@ -103,7 +106,10 @@ def refresh_lifts(
     log_lifts = posterior.log_lifts - sum_levels(counts.shares * posterior.log_lifts)
     spread = (counts.shares * log_lifts**2).sum(axis=1).mean(axis=1, keepdims=True)
     horizon_shares = 1.0 - matched_shares + matched_shares / (1.0 + parameters.horizon_discount * spread)
-    table[[offer_layout.HORIZON, offer_layout.RISE_ODDS]] *= horizon_shares
+    table[offer_layout.HORIZON] *= horizon_shares
+    exploration.prepare_offer_tests(refresh, counts.shares, factors, horizon_shares)
+    rates = refresh.rates[:, None], view_rates
+    factors = exploration.prepare_level_tests(state, counts.shares, factors, decision_count + chain_count, rates)
 
     retention = np.exp(refresh.elapsed_s / (-parameters.memory_days * DAY_S))
     cells[: layout.LIFT] *= retention.astype(cells.dtype)[:, None, None]
@@ -125,11 +131,9 @@ def end_offers(state: MatchState, columns: IndexArray, parameters: MatchParamete
 
 
 def _collect_counts(cells: Table) -> Counts:
-    samples, redeemed = cells[layout.SAMPLE_COUNT], cells[layout.REDEEMED]
-    pooled = sum_offers(samples) + _MIN_SAMPLE_COUNT
-    samples = samples + pooled * (_POOLED_SAMPLE_COUNT / sum_levels(pooled))
+    redeemed = cells[layout.REDEEMED]
     expected = np.maximum(cells[layout.MATURE_COUNT], redeemed) * cells[layout.VIEW_RATE]
-    return Counts(redeemed, expected, samples / sum_levels(samples), cells[layout.LIFT])
+    return Counts(redeemed, expected, layout.compute_level_shares(cells), cells[layout.LIFT])
 
 
 def _compute_chain_trust(

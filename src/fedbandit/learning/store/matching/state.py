@@ -5,7 +5,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray, IndexArray
-from fedbandit.learning.store.likelihood import TINY
+from fedbandit.learning.store.likelihood import TINY, sum_offers
 from fedbandit.learning.store.matching import parameters
 from fedbandit.learning.store.state import Table
 
@@ -29,6 +29,16 @@ TOTAL_ROW_COUNT = 4
 FULL_SAMPLE_COUNT = 1000
 SAMPLE_INTERVAL = 32
 """After an offer starts, that many checkouts are sampled, and then one in this many."""
+_POOLED_SAMPLE_COUNT = 4.0  # The samples that the shares over all offers stand for in one offer's.
+_MIN_SAMPLE_COUNT = 1e-3
+
+
+def compute_level_shares(cells: Table) -> Table:
+    """Return each level's share of an offer's checkouts, by store, level and offer."""
+    pooled = sum_offers(cells[SAMPLE_COUNT]) + _MIN_SAMPLE_COUNT
+    samples = cells[SAMPLE_COUNT] + pooled * (_POOLED_SAMPLE_COUNT / pooled.sum(axis=1, keepdims=True))
+    shares: Table = samples / samples.sum(axis=1, keepdims=True)
+    return shares
 
 
 class MatchState(NamedTuple):

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from fedbandit.learning.arrays import IntArray
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store.matching import parameters
 from fedbandit.learning.store.matching import state as layout
 from fedbandit.learning.store.matching.refresh import end_offers
@@ -32,6 +32,10 @@ class StoreLifts:
         self._state.totals[layout.MATCHED_COUNT] += self.new_matched_count
         self.new_matched_count = 0
         return self._state
+
+    def get_lifts(self) -> FloatArray:
+        """Return them by level and column."""
+        return np.asarray(self._state.cells[layout.LIFT, 0], float)
 
     def set_state(self, state: MatchState) -> None:
         """A memory view reads and writes one cell three times as fast as an array."""
