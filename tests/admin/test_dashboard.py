@@ -280,6 +280,7 @@ def test_finished_campaign_stays_selectable_after_the_next_begins_and_the_leader
         assert rank_campaign() == expected
         assert "apple" in chain.run_command("offers", "rank", "--daily", "--start", "2020-01-01")
         assert len(chain.run_command("offers", "campaigns", "--all-segments").splitlines()) == 4
+        assert " UTC to " in chain.run_command("offers", "campaigns", "--time-zone", "local")
 
         chain.cluster.start_replica(leader)
         chain.run_command("status", "--wait", 100)

@@ -14,7 +14,7 @@ from benchmarks.holdout_coverage import measure_coverage
 from fedbandit import StoreClient
 from fedbandit.admin.holdout import draw_blocks, load_assignment
 from fedbandit.coordinator.holdout.assignment import Block
-from fedbandit.coordinator.holdout.comparison import compare_groups, compute_t_quantile
+from fedbandit.coordinator.holdout.comparison import compare_groups, compute_t_quantile, describe_omitted_stores
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
 from fedbandit.protocol.version import VERSION
@@ -93,6 +93,29 @@ def test_interval_covers_the_true_gain_of_very_skewed_stores(traffic_log_sd, lev
     assert measure_coverage(400, 0.05, 0, 600, traffic_log_sd, level_log_sd)[0] >= 0.95 - 0.027
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_stores_that_printed_nothing_are_left_out_with_a_warning(seed):
+    generator, store_ids = np.random.default_rng(seed), [str(index) for index in range(100)]
+    checkouts = generator.integers(2_000, 20_000, 100)
+    values = 2.5 * generator.binomial(checkouts, 0.04 * generator.lognormal(0, 0.25, 100))
+    values[: 1 + seed] = 0
+    blocks, totals = (
+        [Block(store_ids[:20], store_ids[20:])],
+        dict(zip(store_ids, zip(checkouts, values, strict=True), strict=True)),
+    )
+    assert compare_groups(blocks, totals) == compare_groups(blocks, {key: totals[key] for key in store_ids[1 + seed :]})
+    (warning,) = describe_omitted_stores(blocks, totals)
+    assert warning.startswith(f"leaving out {1 + seed} stores that are in the holdout and seem to have printed no")
+
+
+@pytest.mark.parametrize("mean_count", [0.02, 0.2, 1.0, 3.0])
+def test_stores_with_few_checkouts_and_no_value_count(mean_count):
+    generator, store_ids = np.random.default_rng(0), [str(index) for index in range(400)]
+    values = generator.poisson(mean_count * np.repeat([1, 2], 200))
+    totals = {store_id: (100, value) for store_id, value in zip(store_ids, values, strict=True)}
+    assert describe_omitted_stores([Block(store_ids[:200], store_ids[200:])], totals) == []
+
+
 @pytest.mark.parametrize(
     ("rows", "message"),
     [("1,10,-1", "from 0 to"), ("1,0,5", "no checkouts"), ('1,"1,234",5', "ambiguous"), ("1,10,", "not a number")],
@@ -131,7 +154,7 @@ def test_holdout_on_a_running_chain(tmp_path):
         assert not chain.admin.get_stores(condition="holdout")
         assert "last holdout is now in" in chain.run_command(*start, "--offer", "apple")
         with chain.open_store(load_assignment(draw_path).holdout_ids[0]) as store, open_terminal(store) as terminal:
-            wait_for_sync(store, lambda _: len(store.get_ranking()) == 1)
+            wait_for_sync(store, lambda _: {store.select_offer().offer_id for _ in range(40)} == {"apple"})
             wait_until(lambda: terminal.get_status().is_connected)
             assert {terminal.select_offer().offer_id for _ in range(20)} == {"apple"}
             assert not terminal.select_offer().uses_existing_system

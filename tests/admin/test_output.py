@@ -12,6 +12,7 @@ from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.cli.main import main
 from fedbandit.coordinator.admin.formatting import (
     format_gain,
+    format_mean_value,
     format_offer_value,
     format_rate,
     format_share,
@@ -153,3 +154,10 @@ def test_only_none_and_all_print_as_0_and_100_percent():
 def test_enrolled_segment_with_a_final_delimiter_absorbs_no_other(tmp_path):
     assert unify_segments(tmp_path, {"1": "city", "2": "City"}, {"city;;"}) == {"1": "city", "2": "city"}
     assert unify_segments(tmp_path, {"1": "city;;"}, {"city;;"}) == {"1": "city;;"}
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"), [(1.921948445725, "1.92"), (0.125, "0.125"), (1234567.89, "1,234,567.89")]
+)
+def test_mean_value_is_rounded_unless_it_is_an_entered_amount(value, expected):
+    assert format_mean_value(value) == expected

@@ -57,11 +57,23 @@ def test_existing_system_gets_every_checkout_until_the_holdout_ends(store):
     assert decision.offer_id == "bread"
 
 
-def test_fixed_policy_serves_its_offer_or_none(store):
+def test_fixed_policy_serves_another_offer_only_to_a_customer_who_is_not_eligible_for_its_own(store):
     set_holdout(store, (STORE_ID,), ("cheese",))
     assert count_offers(store, 100) == {"cheese": 100}
-    assert count_offers(store, 100, eligible_offer_ids=["bread"]) == {None: 100}
-    assert [offer.offer_id for offer in store.client.get_ranking()] == ["cheese"]
+    assert count_offers(store, 100, eligible_offer_ids=["bread"]) == {"bread": 100}
+    assert store.client.get_ranking()[0].offer_id == "cheese"
+    assert [each.offer_id == "cheese" for each in store.client.select_offers(2)] == [True, False]
+
+
+@pytest.mark.parametrize("cap_name", ["print_cap", "redemption_cap"])
+def test_other_offers_replace_a_fixed_offer_whose_quota_is_used(store, cap_name):
+    store.coordinator.apply_change(UpsertOffers((Offer("cheese", **{cap_name: 20}),)))
+    set_holdout(store, (STORE_ID,), ("cheese",))
+    counts = Counter()
+    for _ in range(300):
+        counts[(decision := store.client.select_offer()).offer_id] += 1
+        store.client.record_outcome(decision.decision_id, redeemed=True)
+    assert None not in counts and counts["cheese"] <= 25 and min(counts["apple"], counts["bread"]) > 100
 
 
 def test_other_offers_replace_a_blocked_fixed_offer(store):

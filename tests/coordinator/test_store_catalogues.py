@@ -1,9 +1,7 @@
 """What each store is told to serve."""
 
 import itertools
-import random
 
-import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -26,9 +24,13 @@ from fedbandit.protocol.errors import InputError
 from tests.coordinator.harness import START_S, InMemoryCoordinator
 
 
+def list_preferred_ids(catalogue, time_s):
+    active_ids = [offer.offer_id for offer in catalogue.offers if offer.is_active(time_s)]
+    return [each for each in active_ids if each in catalogue.fixed_offer_ids] or active_ids
+
+
 def list_active_offers(coordinator, store_id, time_s=START_S):
-    catalogue = decode_message(coordinator.download(store_id).view.catalogue, Catalogue).limit_substitutes(time_s)
-    return [offer.offer_id for offer in catalogue.offers if offer.is_active(time_s)]
+    return list_preferred_ids(decode_message(coordinator.download(store_id).view.catalogue, Catalogue), time_s)
 
 
 def test_offer_is_served_only_in_its_segments():
@@ -85,26 +87,10 @@ def test_holdout_serves_its_offers_until_it_ends():
 def test_holdout_serves_the_other_offers_once_its_own_is_unavailable(fields):
     def list_active_ids(offers, time_s):
         catalogue = Catalogue((*offers, Offer("coffee"), Offer("cocoa", is_paused=True)))
-        catalogue = catalogue.limit_to_store("city", ("tea",)).limit_substitutes(0)
-        return [offer.offer_id for offer in catalogue.offers if offer.is_active(time_s)]
+        return list_preferred_ids(catalogue.limit_to_store("city", ("tea",)), time_s)
 
     assert list_active_ids([Offer("tea", end_s=100.0)], 99) == list_active_ids([Offer("tea")], 100) == ["tea"]
     assert list_active_ids([] if fields is None else [Offer("tea", **fields)], 100) == ["coffee"]
-
-
-@pytest.mark.parametrize("seed", range(10))
-def test_holdout_serves_the_other_offers_exactly_while_no_fixed_offer_is_active(seed):
-    source, coordinator = random.Random(seed), InMemoryCoordinator()
-    coordinator.apply_change(SetHoldout(("a",), ("tea", "cocoa")))
-    for offer_id in ("tea", "cocoa"):
-        start_s, end_s = (START_S + each for each in sorted(source.sample(range(-3, 18), 2)))
-        coordinator.apply_change(UpsertOffers((Offer(offer_id, start_s=start_s, end_s=end_s),)))
-    for _ in range(20):
-        section = coordinator.state.get_store_catalogue(coordinator.state.accounts["a"])
-        offers = msgspec.msgpack.decode(section.encoded, type=Catalogue).limit_substitutes(coordinator.time_s).offers
-        active_ids = [offer.offer_id for offer in offers if offer.is_active(coordinator.time_s)]
-        assert active_ids == ["coffee"] or (active_ids and "coffee" not in active_ids)
-        coordinator.advance_time(1)
 
 
 def test_offline_holdout_serves_other_offers_before_and_after_its_fixed_one():

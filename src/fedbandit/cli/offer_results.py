@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable
-from datetime import tzinfo
+from datetime import UTC, tzinfo
 
 import click
 
@@ -13,6 +13,7 @@ from fedbandit.cli.csv_options import add_date_options
 from fedbandit.cli.output import format_option, print_table
 from fedbandit.coordinator.admin import formatting, schema
 from fedbandit.spreadsheets.readers import parse_period
+from fedbandit.spreadsheets.time_cells import LOCAL_TIME
 
 Query = dict[str, str | None]
 
@@ -43,7 +44,7 @@ def _add_selection_options(command: Callable[..., None]) -> Callable[..., None]:
             "daily": int(daily) or None,
         }
         query = {name: str(value) for name, value in values.items() if value is not None}
-        command(query=query, time_zone=time_zone, **options)
+        command(query=query, time_zone=UTC if time_zone is LOCAL_TIME else time_zone, **options)
 
     return run_command
 
@@ -111,7 +112,7 @@ def list_campaigns(
 
 def _format_estimate(item: schema.OfferEstimate) -> list[object]:
     rank = item.rank or (None if item.state == "active" else item.state)
-    cells: list[object] = [item.segment or "(chain)", rank, item.offer_id, formatting.format_offer_value(item.value)]
+    cells: list[object] = [item.segment or "(chain)", rank, item.offer_id, formatting.format_mean_value(item.value)]
     rate, lower, upper, value = item.rate, item.rate_lower, item.rate_upper, item.expected_value
     if item.evidence_age_s is None or rate is None or lower is None or upper is None or value is None:
         return [*cells, None, None, None, formatting.describe_missing_estimate(item)]

@@ -155,7 +155,7 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     is_holdout: bool = False
     """Only in a store's catalogue: the store selects uniformly among the active offers, and shares nothing."""
     fixed_offer_ids: Annotated[tuple[Identifier, ...], msgspec.Meta(max_length=MAX_OFFER_COUNT)] = ()
-    """Only in a holdout's catalogue, for `limit_substitutes`."""
+    """Only in a holdout's catalogue, whose store serves another offer only where it can serve none of these."""
     level_lifts: LevelLifts = ()
     """By match level, the operator's expectation of the relative redemption rates, which evidence overrules."""
     utc_offsets_s: UtcOffsets | None = None
@@ -229,23 +229,3 @@ class Catalogue(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     def limit_to_existing_system(self) -> Self:
         offers = tuple(replace(offer, is_paused=True) for offer in self.offers)
         return replace(self, offers=offers, fixed_offer_ids=(), uses_existing_system=True)
-
-    def limit_substitutes(self, time_s: float) -> Self:
-        """Give the other offers the first period from `time_s` on in which none of `fixed_offer_ids` is active."""
-        if not self.fixed_offer_ids:
-            return self
-        fixed_ids, offers = set(self.fixed_offer_ids), list(self.offers)
-        if fixed_offers := [each for each in offers if each.offer_id in fixed_ids and not each.is_paused]:
-            period = _find_uncovered_period(fixed_offers, time_s)
-            offers = [each if each.offer_id in fixed_ids else each.limit_period(*period) for each in offers]
-        return replace(self, offers=tuple(offers), fixed_offer_ids=())
-
-
-def _find_uncovered_period(offers: Iterable[Offer], time_s: float) -> tuple[float, float | None]:
-    """Return the first period outside the dates of all `offers` that ends after `time_s`. It may start at infinity."""
-    start_s = 0.0
-    for offer in sorted(offers, key=lambda offer: offer.start_s):
-        if offer.start_s > max(start_s, time_s):
-            return start_s, offer.start_s
-        start_s = max(start_s, offer.end_s or math.inf)
-    return start_s, None

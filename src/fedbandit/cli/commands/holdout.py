@@ -1,7 +1,6 @@
 """fedbandit holdout"""
 
 import random
-import re
 from pathlib import Path
 
 import click
@@ -11,6 +10,7 @@ from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.holdout import FILE_NAME, draw_blocks, load_assignment, save_assignment
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import (
+    confirm_option,
     create_config_option,
     deployment_session_option,
     find_deployment_config,
@@ -22,7 +22,9 @@ from fedbandit.coordinator.admin.formatting import format_gain, format_minute, f
 from fedbandit.coordinator.admin.schema import StoreRecord
 from fedbandit.coordinator.holdout.assignment import Assignment, HoldoutDesign, encode_blocks
 from fedbandit.coordinator.holdout.comparison import compare_groups, describe_omitted_stores
+from fedbandit.coordinator.holdout.consequences import EXISTING_SYSTEM_RELEASE, is_before_release
 from fedbandit.coordinator.operator_changes.changes import SetHoldout
+from fedbandit.coordinator.operator_changes.consequences import check_consequences
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.store_totals import read_store_totals
@@ -50,6 +52,7 @@ def command() -> None:
     is_flag=True,
     help="The holdout serves no offer. Its decisions tell the terminals to ask the chain's existing system.",
 )
+@confirm_option
 @deployment_session_option
 @encoding_option
 @decimal_mark_option
@@ -87,7 +90,8 @@ def start_holdout(
             _check_client_versions(csv_path, [record for record in records if record.store_id in totals])
         blocks = draw_blocks({key: row[0] for key, row in totals.items()}, segments, share, random.SystemRandom())
         drawn_ids = tuple(store_id for block in blocks for store_id in block.holdout_ids)
-        session.client.submit_change(SetHoldout(drawn_ids, offer_ids), is_dry_run=True)
+        preview = session.client.preview_change(SetHoldout(drawn_ids, offer_ids))
+        check_consequences(preview.consequences, session.is_confirmed)
         if assignment is not None:
             click.echo(
                 f"The last holdout is now in {path.replace(path.with_stem(f'holdout-{assignment.start_s:.0f}'))}."
@@ -108,7 +112,9 @@ def start_holdout(
 
 def _check_client_versions(csv_path: Path, records: list[StoreRecord]) -> None:
     """A holdout's store that prints no coupon at all would inflate the measured gain."""
-    if old_ids := [each.store_id for each in records if re.match(r"0\.[0-3]\.", each.client_version or "")]:
+    if old_ids := [
+        each.store_id for each in records if is_before_release(each.client_version, EXISTING_SYSTEM_RELEASE)
+    ]:
         raise InputError(
             f"{csv_path}: {len(old_ids):,} stores, such as {old_ids[0]!r}, run a release before 0.4, whose decisions "
             "lack uses_existing_system, so their terminals would print no coupon; upgrade them, or delete their rows"

@@ -146,7 +146,7 @@ class Ranking(msgspec.Struct, frozen=True):
     offers_revision: OffersRevision | None = None
     """Read before `offers`."""
     substitute_offers: list[RankedOffer] = []
-    """For a holdout, once all of `offers` have ended or are withheld."""
+    """Only an agent of 0.4.0 lists any: for a holdout, once all of `offers` have ended or are withheld."""
     allowed_offers: AllowedOffers | msgspec.UnsetType = msgspec.UNSET
     """Only a terminal sets it, while its agent has an older view. Its ends count from this ranking's request."""
     recall_version: ViewVersion | None = None

@@ -136,7 +136,6 @@ def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
         client.get_save_progress(),
         status.storage_error,
         offers_revision,
-        ranking.substitute_offers,
         recall_version=recall_version,
         is_local=request.is_local,
         level_ranks=ranking.rank_levels(),

@@ -56,14 +56,58 @@ class Decider:
 
     # Above 30 attributes, CPython gives each instance a dictionary. Its look-ups take 5% of a decision.
     __slots__ = (
-        "_accountant", "_active_since_s", "_active_until_s", "_all_windows_s", "_applied", "_blocklist",
-        "_capped_offers", "_decision_log", "_events", "_has_levels", "_holdout_random", "_initial_catalogue",
-        "_is_closed", "_is_holdout", "_is_masking", "_journal", "_kept", "_keyless_count", "_last_checkouts",
-        "_latest_catalogue", "_learner", "_lock", "_max_window_s", "_min_window_s", "_next_learner_save_s",
-        "_offer_codes", "_offers", "_open", "_payloads", "_planned_checkout_count", "_planner", "_public_ranking",
-        "_refresh_job", "_restricted_catalogue", "_saved_checkout_count", "_saved_plan", "_shared", "_shared_level",
-        "_store_tag", "_timeline", "_uncapped_ranking", "_unspent_count", "_uses_existing_system", "_windows_s",
-        "_withholding", "max_receipt_offer_count", "offers_revision", "quotas", "recall_version", "traffic", "view",
+        "_accountant",
+        "_active_since_s",
+        "_active_until_s",
+        "_all_windows_s",
+        "_applied",
+        "_blocklist",
+        "_capped_offers",
+        "_decision_log",
+        "_events",
+        "_fixed_ids",
+        "_has_levels",
+        "_holdout_random",
+        "_initial_catalogue",
+        "_is_closed",
+        "_is_holdout",
+        "_is_masking",
+        "_journal",
+        "_kept",
+        "_keyless_count",
+        "_last_checkouts",
+        "_latest_catalogue",
+        "_learner",
+        "_lock",
+        "_max_window_s",
+        "_min_window_s",
+        "_next_learner_save_s",
+        "_offer_codes",
+        "_offers",
+        "_open",
+        "_payloads",
+        "_planned_checkout_count",
+        "_planner",
+        "_public_ranking",
+        "_refresh_job",
+        "_restricted_catalogue",
+        "_saved_checkout_count",
+        "_saved_plan",
+        "_shared",
+        "_shared_level",
+        "_store_tag",
+        "_timeline",
+        "_uncapped_ranking",
+        "_unspent_count",
+        "_uses_existing_system",
+        "_windows_s",
+        "_withholding",
+        "max_receipt_offer_count",
+        "offers_revision",
+        "quotas",
+        "recall_version",
+        "traffic",
+        "view",
     )  # fmt: skip
 
     def __init__(
@@ -256,17 +300,8 @@ class Decider:
         self._refresh_learner()
         with self._lock:
             offers, time_s = self._rank_offers(), self._timeline.get_campaign_s()
-            scores = self._learner.ranking.score_levels([] if self._is_holdout else [each.offer_id for each in offers])
-            substitutes = self.get_substitute_offers()
-            return TerminalRanking(offers, scores, substitutes, self._payloads, time_s, self._uses_existing_system)
-
-    def get_substitute_offers(self) -> list[RankedOffer]:
-        catalogue = self._restricted_catalogue
-        if not (fixed_ids := set(catalogue.fixed_offer_ids)):
-            return []
-        others = tuple(offer for offer in catalogue.offers if offer.offer_id not in fixed_ids)
-        offers = self._list_active_offers(Catalogue(others))
-        return random.sample(offers, len(offers))
+            scores = self._learner.compute_level_values([] if self._is_holdout else [each.offer_id for each in offers])
+            return TerminalRanking(offers, scores, self._payloads, time_s, self._uses_existing_system)
 
     def get_allowed_offers(self, offer_ids: list[str]) -> AllowedOffers:
         blocked_ids = self._blocklist.match_offers(offer_ids)[0]
@@ -452,6 +487,7 @@ class Decider:
         if self._is_holdout:
             offer_ids = [each for each in self._windows_s if eligible_offer_ids is None or each in eligible_offer_ids]
             offer_ids = [each for each in offer_ids if each not in self._capped_offers or ranking.has_value(each)]
+            offer_ids = [each for each in offer_ids if each in self._fixed_ids] or offer_ids
             offer_id = self._holdout_random.choice(offer_ids) if offer_ids else None
         elif match_levels is not None:
             offer_id = ranking.select_matched_offer(match_levels, eligible_offer_ids)
@@ -707,7 +743,9 @@ class Decider:
         self._is_holdout = catalogue.is_holdout
         self._uses_existing_system: bool = catalogue.uses_existing_system
         if self._is_holdout:
+            self._fixed_ids: frozenset[str] = frozenset(catalogue.fixed_offer_ids)
             self._holdout_random.shuffle(self._public_ranking)
+            self._public_ranking.sort(key=self._fixed_ids.__contains__, reverse=True)
         self._capped_offers: Collection[str] = self.quotas.set_catalogue(catalogue)
         self._uncapped_ranking = [each for each in self._public_ranking if each not in self._capped_offers]
         self._all_windows_s = {offer.offer_id: max(offer.outcome_window_s, self._min_window_s) for offer in offers}

@@ -14,8 +14,6 @@ class TerminalRanking(NamedTuple):
     """Best first, for a checkout without match levels."""
     level_scores: FloatArray
     """By offer and match level. It has no rows in a holdout, which ignores levels."""
-    substitute_offers: list[RankedOffer]
-    """What a holdout serves while none of its fixed offers is active, in random order."""
     payloads: Payloads
     time_s: float
     """Campaign time."""

@@ -31,13 +31,13 @@ class Withholding:
         ]
 
     def pause_offers(self, campaign_s: float) -> Catalogue:
-        """Return the catalogue with every withheld offer paused. A holdout's substitutes replace such an offer."""
+        """Return the catalogue with every withheld offer paused."""
         withheld_ids = self._blocked_ids.union(self.find_stale_ids(campaign_s))
         if not withheld_ids:
-            return self._catalogue.limit_substitutes(campaign_s)
+            return self._catalogue
         offers = self._catalogue.offers
         paused = tuple(replace(offer, is_paused=True) if offer.offer_id in withheld_ids else offer for offer in offers)
-        return replace(self._catalogue, offers=paused).limit_substitutes(campaign_s)
+        return replace(self._catalogue, offers=paused)
 
     def get_remaining_s(self, offer: Offer, campaign_s: float) -> float | None:
         """Return how long `offer` may be served without a newer view, or None if there is no limit."""

@@ -88,6 +88,11 @@ def format_offer_value(value: float) -> str:
     return f"{exact:,.2f}" if exact == round(exact, 2) else f"{exact:,f}"
 
 
+def format_mean_value(value: float) -> str:
+    """Format an offer's mean value over time. Unless that has changed, it is the operator's short amount."""
+    return format_offer_value(value) if value == float(f"{value:.9g}") else format_value(value)
+
+
 def format_rate(rate: float) -> str:
     return f"{format_number(100 * rate, 2)}%"
 

@@ -129,7 +129,7 @@ def _find_fixed_end_s(fixed_offers: list[Offer], now_s: float) -> float:
     """Return the time until which every holdout store is sure to serve only `fixed_offers`."""
     end_s = now_s
     for offer in sorted(fixed_offers, key=lambda offer: offer.start_s):
-        if offer.is_active(end_s) and not (offer.segments or offer.has_store_limit):
+        if offer.is_active(end_s) and not (offer.segments or offer.has_store_limit or offer.has_cap):
             end_s = offer.end_s or math.inf
     return end_s
 

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.coordinator.holdout.consequences import list_holdout_consequences
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import Change, Consequence
 from fedbandit.coordinator.operator_changes.offer_consequences import list_offer_consequences
@@ -25,6 +26,7 @@ Confirmation = bool | str
 
 _CHECKS: list[ConsequenceCheck] = [
     list_offer_consequences,
+    list_holdout_consequences,
 ]
 _CATALOGUE_CHANGES = (changes.UpsertOffers, changes.UpdateOffers, changes.RetireOffers, changes.SetCampaign)
 

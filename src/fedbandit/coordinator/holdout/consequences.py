@@ -1,0 +1,69 @@
+"""The changes after which a holdout's stores could print no coupon, which would inflate the measured gain."""
+
+import re
+from collections.abc import Iterator
+
+from fedbandit.coordinator.holdout.assignment import uses_existing_system
+from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.changes import Change, Consequence, format_ids
+from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.protocol.catalogue import Catalogue
+
+EXISTING_SYSTEM_RELEASE = (0, 4)
+"""The first whose decisions have `uses_existing_system`."""
+SUBSTITUTE_RELEASE = (0, 5)
+"""The first whose holdout serves another offer when the quota of a fixed one is used."""
+
+
+def is_before_release(client_version: str | None, release: tuple[int, int]) -> bool:
+    """Return False if the version is unknown."""
+    match = re.match(r"(\d{1,9})\.(\d{1,9})\.", client_version or "")
+    return match is not None and (int(match[1]), int(match[2])) < release
+
+
+def list_holdout_consequences(state: CoordinatorState, change: Change, catalogue: Catalogue) -> Iterator[Consequence]:
+    if isinstance(change, changes.SetHoldout):
+        if uses_existing_system(change.design or None):
+            yield from _check_existing_system(state, change.store_ids)
+        elif capped_ids := _find_capped_ids(catalogue, change.offer_ids):
+            yield _describe_caps(state, capped_ids, change.store_ids)
+    elif state.holdout_offer_ids and catalogue is not state.catalogue:
+        old_ids, new_ids = (_find_capped_ids(each, state.holdout_offer_ids) for each in (state.catalogue, catalogue))
+        if capped_ids := new_ids - old_ids:
+            store_ids = tuple(each.store_id for each in state.accounts.settings if each.is_holdout)
+            yield _describe_caps(state, capped_ids, store_ids)
+
+
+def _find_capped_ids(catalogue: Catalogue, offer_ids: tuple[str, ...]) -> set[str]:
+    return {offer.offer_id for offer in catalogue.offers if offer.has_cap}.intersection(offer_ids)
+
+
+def _find_old_stores(state: CoordinatorState, store_ids: tuple[str, ...], release: tuple[int, int]) -> list[str]:
+    return [each for each in store_ids if is_before_release(state.get_client_version(each), release)]
+
+
+def _describe_caps(state: CoordinatorState, capped_ids: set[str], store_ids: tuple[str, ...]) -> Consequence:
+    message = f"The holdout's offers {format_ids(capped_ids)} have a cap. "
+    if old_ids := _find_old_stores(state, store_ids, SUBSTITUTE_RELEASE):
+        message += (
+            f"Its stores {format_ids(old_ids)} run a release before 0.5, and print no coupon once their quota is used, "
+            "which inflates the measured gain. Upgrade them, or give the holdout offers without a cap."
+        )
+        return Consequence(message, needs_confirmation=True)
+    return Consequence(
+        f"{message}Once its quota is used, a store serves random other offers, which changes what `holdout compare` "
+        "measures. A store of a release before 0.5 prints no coupon instead. To avoid both, give the holdout offers "
+        "without a cap."
+    )
+
+
+def _check_existing_system(state: CoordinatorState, store_ids: tuple[str, ...]) -> Iterator[Consequence]:
+    effect = "their terminals would print no coupon, which inflates the measured gain"
+    if old_ids := _find_old_stores(state, store_ids, EXISTING_SYSTEM_RELEASE):
+        message = f"The holdout's stores {format_ids(old_ids)} run a release before 0.4, so {effect}. Upgrade them."
+        yield Consequence(message, needs_confirmation=True)
+    if unknown_ids := [each for each in store_ids if state.get_client_version(each) is None]:
+        yield Consequence(
+            f"The holdout's stores {format_ids(unknown_ids)} have reported no release. With one before 0.4, {effect}. "
+            "Check `fedbandit stores list` before you start counting."
+        )
