@@ -96,8 +96,9 @@ class Cores:
     def apply_tick(self) -> None:
         state, contacts = self._machine.state, self._coordinator._clock_reporter.contacts
         with self.measure_phase("tick"):
-            tick = Tick("replica", 1, state.time_ms, new_catalogue_tags={}, contacts=contacts.take_block())
-            self._machine.apply_batch(state.version.position + 1, encode_message([tick]))
+            tick = Tick("replica", 1, state.time_ms, new_catalogue_tags={})
+            commands = [tick, *filter(None, [contacts.take_report()])]
+            self._machine.apply_batch(state.version.position + 1, encode_message(commands))
 
 
 def count_answers(response: Response, is_block: bool) -> int:

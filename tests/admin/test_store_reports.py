@@ -150,6 +150,7 @@ def test_each_condition_lists_the_stores_that_it_counts():
     expected = {"silent": "a", "outdated": "ac", "out-of-budget": "b", "previous-token": "a", "holdout": "c"}
     expected |= {"unconfirmed": "", "missing-increments": "", "budget-differs": ""}
     assert {condition: "".join(asyncio.run(list_store_ids(condition))) for condition in expected} == expected
+    expected["recall-pending"] = expected["outdated"]
     assert summarize_stores(coordinator).counts_by_condition == {name: len(ids) for name, ids in expected.items()}
 
 
@@ -203,7 +204,9 @@ def test_page_and_export_select_the_same_stores_after_a_block_of_uploads(conditi
     state.accounts.write_rows(indexes, rows)
     store_ids = asyncio.run(select_store_ids(state, condition))
     assert store_ids == asyncio.run(list_exported_ids())
-    assert store_ids == {"out-of-budget": ["b"], "outdated": ["b", "c"]}.get(condition, [])
+    assert store_ids == {"out-of-budget": ["b"], "outdated": ["b", "c"], "recall-pending": ["b", "c"]}.get(
+        condition, []
+    )
 
 
 def test_store_stays_current_after_a_change_that_only_another_segment_receives():

@@ -27,7 +27,7 @@ class FakeGroupCommit:
     def __init__(self, voter_count, genesis_s=0.0):
         time_ms = round(1000 * genesis_s)
         self.log = SimpleNamespace(get_status=lambda: SimpleNamespace(voter_count=voter_count))
-        self.state = SimpleNamespace(logged_time=LoggedTime(time_ms), time_ms=time_ms, catalogue_revision=0)
+        self.state = SimpleNamespace(logged_time=LoggedTime(time_ms), time_ms=time_ms, cluster_version=6)
         self.replicated = SimpleNamespace(machine=self)
         self.has_committed = asyncio.Event()
 

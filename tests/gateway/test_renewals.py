@@ -29,6 +29,7 @@ class Worker:
         )
         self.state, self.requests, self.queries = self.coordinator.machine.state, [], []
         self.core_store_ids, self.confirmations, self.responses = [], {}, {}
+        self.core_id = b""
         self.downloads = worker_module.HeldDownloads(self, max_count=100)
 
     def forward(self, request, respond):
@@ -51,7 +52,7 @@ class Worker:
     def answer_query(self):
         ((query, respond),), self.queries = self.queries, []
         self.confirmations |= held_downloads.list_confirmations(self.state, query)
-        (report,) = held_downloads.GroupChecker(b"").build_reports(self.state, [query], [0.0])
+        (report,) = held_downloads.GroupChecker(b"", self.core_id).build_reports(self.state, [query], [0.0])
         respond(Response(TICKET_STATUS, encode_message(report)))
         self.answer_requests()
         while self.downloads._writes:
@@ -87,6 +88,17 @@ def test_core_sees_one_hold_of_the_wave_and_a_batch_of_confirmations(worker):
     assert worker.core_store_ids == STORE_IDS[:1] and worker.confirmations == dict.fromkeys(STORE_IDS[1:], tag)
     worker.recall_offer("offer-1")
     assert all(decode_message(worker.responses[each].body, ViewReply).view.patch_part for each in STORE_IDS)
+
+
+def test_another_core_gets_the_confirmations_of_recent_holds(worker):
+    worker.hold_downloads(STORE_IDS)
+    worker.answer_query()
+    worker.answer_query()
+    worker.confirmations.clear()
+    worker.core_id = b"other"
+    worker.answer_query()
+    worker.answer_query()
+    assert sorted(worker.confirmations) == sorted(STORE_IDS)
 
 
 def test_renewed_hold_gets_no_notice_of_a_query_that_was_sent_before_it(worker):

@@ -109,6 +109,16 @@ def list_limit_rules(changes: Iterable[tuple[int, Offer, Offer]]) -> list[Rule]:
     return rules
 
 
+def may_withdraw(old: Offer, new: Offer | None) -> bool:
+    """Return whether some store can serve `old` at a time at which it must not serve `new`, or a retired offer."""
+    if old.is_paused or new is None or new.is_paused:
+        return not old.is_paused
+    if new.segments and not (old.segments and set(old.segments) <= set(new.segments)):
+        return True
+    keeps_stores = old.has_store_limit and set(old.tags) <= set(new.tags) and set(old.store_ids) <= set(new.store_ids)
+    return _has_narrower_limits(old, new) or (new.has_store_limit and not keeps_stores)
+
+
 def encode_pages(rules: Sequence[Rule]) -> list[bytes]:
     if not rules:
         return []

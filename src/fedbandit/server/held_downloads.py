@@ -41,6 +41,8 @@ WRITES_PER_INTERVAL = 250
 """About what a worker's HTTPS thread sends in that time. A longer queue in that thread would delay uploads."""
 RENEWAL_TIMEOUT_S = 30.0
 """After the last notice."""
+MAX_UNLOGGED_S = 60.0
+"""If a gateway's replica fails, it may not have logged the confirmations of the holds that are at most this old."""
 MAX_RENEWALS_PER_QUERY = 2_000
 """About 3 ms of the core's time."""
 
@@ -113,7 +115,7 @@ class HeldDownloads:
         """The newest group for each `audience` and `known_key`."""
         self._recalled: dict[str, tuple[Any, bytes]] = {}
         """By store ID, the request and the audience of a hold that a notice has ended. Each report removes changes."""
-        self._renewal_deadline_s = 0.0
+        self._renewal_deadline_s, self._core_id = 0.0, b""
         self._renewals: deque[tuple[bytes, Renewal]] = deque()
         self._end_timers, self._heartbeat_timers = _Timers(), _Timers()
         self._writes: deque[tuple[_Download, Response | None]] = deque()
@@ -186,11 +188,19 @@ class HeldDownloads:
         if not duration_s:
             return False
         download.is_renewed = True
-        self._renewals.append(
-            (group.ticket.group, Renewal(request.store_id, request.token_hash, request.known.profile_tag))
-        )
+        self._add_renewal(group, request)
         self._accept_ticket(download, replace(group.ticket, estimates_tag=group.estimates_tag, duration_s=duration_s))
         return True
+
+    def _add_renewal(self, group: _Group, request: Any) -> None:
+        renewal = Renewal(request.store_id, request.token_hash, request.known.profile_tag)
+        self._renewals.append((group.ticket.group, renewal))
+
+    def _repeat_confirmations(self) -> None:
+        min_start_s = time.monotonic() - MAX_UNLOGGED_S
+        for download in self._downloads_by_store.values():
+            if download.group is not None and download.start_s >= min_start_s:
+                self._add_renewal(download.group, download.request)
 
     def _accept_ticket(self, download: _Download, ticket: HoldTicket) -> None:
         self._recalled.pop(download.request.store_id, None)
@@ -265,6 +275,9 @@ class HeldDownloads:
             if not group_report.has_ended:  # Otherwise its remaining holds need the next report at once.
                 group.revision = report.revision
             self._apply_group_report(group, group_report, sent_s + report.waited_s)
+        if report.core_id != self._core_id:
+            self._core_id = report.core_id
+            self._repeat_confirmations()
         self._queue_heartbeats()
         self._revision = None
         if self._groups or self._recalled or self._renewals:

@@ -34,7 +34,7 @@ class HoldTicket(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Renewal(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """After a notice, the worker has put the store's next hold into a group. That confirms the group's catalogue."""
+    """The store has a hold in a group, which confirms the group's catalogue, and this core has not seen it."""
 
     store_id: str
     token_hash: bytes
@@ -65,6 +65,8 @@ class HoldReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     groups: list[GroupReport]
     changed_store_ids: list[str] | None
     """The stores whose settings have changed since the query's revision. None if that is unknown."""
+    core_id: bytes = b""
+    """Differs for each start of a core. Empty from release 0.4.0."""
 
 
 def remove_personal_fields(known: KnownSections) -> KnownSections:

@@ -269,6 +269,7 @@ def _report_change(session: AdminSession, summary: ChangeSummary) -> None:
     click.echo(
         f"Offers: {_format_summary(summary)}. "
         f"Stores that have not confirmed the current offers yet: {delivery.outdated_catalogue_count:,}."
+        + (f" Revoked stores, which get no change: {delivery.revoked_count:,}." if delivery.revoked_count else "")
     )
     if inactive_ids := delivery.inactive_holdout_offer_ids:
         click.echo(

@@ -15,6 +15,7 @@ MIN_FIXED_POINT_EXPONENT = -4
 CONDITION_TITLES: dict[Condition, str] = {
     "silent": "Silent for a day",
     "outdated": "Outdated offers",
+    "recall-pending": "Recall not confirmed",
     "out-of-budget": "Out of budget",
     "previous-token": "New token unused",
     "holdout": "In the holdout",

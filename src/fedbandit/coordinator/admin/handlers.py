@@ -13,7 +13,12 @@ from fedbandit.coordinator.admin.backup_file import encode_backup
 from fedbandit.coordinator.admin.exports import encode_csv, encode_json_array
 from fedbandit.coordinator.admin.metrics import Scrape
 from fedbandit.coordinator.admin.offer_reports import build_chain_totals, iterate_estimates, iterate_gains
-from fedbandit.coordinator.admin.store_reports import build_chain_status, iterate_store_records, select_store_ids
+from fedbandit.coordinator.admin.store_reports import (
+    build_chain_status,
+    count_revoked_stores,
+    iterate_store_records,
+    select_store_ids,
+)
 from fedbandit.coordinator.audit import reports as audit
 from fedbandit.coordinator.operator_changes.change_api import check_author, check_new_command
 from fedbandit.coordinator.operator_changes.changes import ChangeReply, ChangeSummary, SetTime
@@ -59,7 +64,8 @@ async def get_status(context: ReportContext, request: HttpRequest) -> Response:
 async def get_offer_delivery(context: ReportContext, request: HttpRequest) -> Response:
     outdated_count, state = len(await select_store_ids(context.state, "outdated")), context.state
     active_ids = {offer.offer_id for offer in state.catalogue.offers if offer.is_active(state.time_ms / 1000)}
-    return build_json_response(schema.OfferDelivery(outdated_count, sorted(set(state.holdout_offer_ids) - active_ids)))
+    inactive_ids = sorted(set(state.holdout_offer_ids) - active_ids)
+    return build_json_response(schema.OfferDelivery(outdated_count, inactive_ids, count_revoked_stores(state)))
 
 
 async def get_position(coordinator: Coordinator, request: HttpRequest) -> Response:

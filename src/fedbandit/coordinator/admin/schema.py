@@ -35,6 +35,7 @@ CLI_USER_AGENT = "fedbandit-cli"
 Condition = Literal[
     "silent",
     "outdated",
+    "recall-pending",
     "out-of-budget",
     "previous-token",
     "holdout",
@@ -74,6 +75,8 @@ class OfferDelivery(Body, frozen=True):
 
     outdated_catalogue_count: int
     inactive_holdout_offer_ids: list[str]
+    revoked_count: int = 0
+    """The revoked stores that have had a view. They get no change, and are in no other count."""
 
 
 class StoreSummary(Body, frozen=True):

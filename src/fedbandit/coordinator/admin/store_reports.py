@@ -170,6 +170,8 @@ def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition
             return [each for each in accounts if _is_silent(state, each)]
         case "outdated":
             return [each for each in accounts if not state.has_current_catalogue(each)]
+        case "recall-pending":
+            return [each for each in accounts if not state.has_confirmed_recalls(each)]
         case "out-of-budget":
             return [each for each in accounts if _is_out_of_budget(state, each)]
         case "previous-token":
@@ -180,6 +182,13 @@ def _filter_accounts(state: CoordinatorState, accounts: list[Account], condition
             return [each for each in accounts if each.is_unconfirmed]
         case "budget-differs":
             return [each for each in accounts if _has_other_budget(state, each)]
+
+
+def count_revoked_stores(state: CoordinatorState) -> int:
+    """Count those that have had a view. They keep deciding from it."""
+    if not any(segment.revoked_count for segment in state.segments.values()):
+        return 0
+    return sum([each.store_id in state.contacts for each in state.accounts.settings if each.token_hash is None])
 
 
 async def build_chain_status(state: CoordinatorState, clock_scale: float = 1.0) -> ChainStatus:
@@ -241,7 +250,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
     age_counts, budget = np.zeros(len(age_limits_ms), np.int64), BudgetTally(state)
     time_ms = state.time_ms
     valid_count = excluded_count = current_count = silent_count = previous_token_count = holdout_count = 0
-    unconfirmed_count, other_budget_count, missing_counts = 0, 0, []
+    unconfirmed_count, other_budget_count, recall_count, missing_counts = 0, 0, 0, []
     version_counts = Counter[str]()
     async for batch in _iterate_accounts(state):
         accounts = [account for account in batch if account.token_hash is not None]
@@ -253,7 +262,9 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         unconfirmed_count += sum([account.is_unconfirmed for account in accounts])
         other_budget_count += sum([_has_other_budget(state, account) for account in accounts])
         missing_counts += [count for account in batch if (count := account.missing_count)]
-        current_count += sum(map(state.has_current_catalogue, accounts))
+        outdated = list(itertools.filterfalse(state.has_current_catalogue, accounts))
+        current_count += len(accounts) - len(outdated)
+        recall_count += len(outdated) - sum(map(state.has_confirmed_recalls, outdated))
         silent_count += sum([_is_silent(state, account) for account in accounts])
         age_counts += count_in_ranges([time_ms - contact.time_ms for contact in contacts], age_limits_ms)
         version_counts.update([contact.client_version for contact in contacts if contact.client_version])
@@ -269,6 +280,7 @@ async def _summarize_stores(state: CoordinatorState) -> StoreSummary:
         counts_by_condition={
             "silent": silent_count,
             "outdated": outdated_count,
+            "recall-pending": recall_count,
             "out-of-budget": budget_summary.store_counts_by_left[SPENT_RANGE],
             "previous-token": previous_token_count,
             "holdout": holdout_count,

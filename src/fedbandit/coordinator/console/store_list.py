@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from fedbandit.coordinator.admin.handlers import check_key, parse_query
 from fedbandit.coordinator.admin.schema import Condition
-from fedbandit.coordinator.admin.store_reports import build_store_record, select_store_ids
+from fedbandit.coordinator.admin.store_reports import build_store_record, count_revoked_stores, select_store_ids
 from fedbandit.coordinator.console.paging import PageNumber, select_page
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.reporting.dispatch import register_report
@@ -27,15 +27,20 @@ class StoreListQuery(msgspec.Struct, frozen=True):
 
 
 class Delivery(NamedTuple):
-    """Revoked stores are in neither field."""
+    """Revoked stores are only in `revoked_count`."""
 
     store_count: int
     outdated_ids: list[str]
+    recall_pending_count: int
+    """Of `outdated_ids`, those that have not confirmed a change that withdrew an offer."""
+    revoked_count: int
 
 
 async def measure_delivery(state: CoordinatorState) -> Delivery:
     store_count = sum(segment.store_count - segment.revoked_count for segment in state.segments.values())
-    return Delivery(store_count, await select_store_ids(state, "outdated"))
+    outdated_ids = await select_store_ids(state, "outdated")
+    pending_count = len(await select_store_ids(state, "recall-pending")) if outdated_ids else 0
+    return Delivery(store_count, outdated_ids, pending_count, count_revoked_stores(state))
 
 
 @register_report()

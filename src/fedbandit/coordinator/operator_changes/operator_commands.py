@@ -23,6 +23,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     Enrolment,
     compute_change_digest,
 )
+from fedbandit.coordinator.operator_changes.confirmations import clear_segment_confirmations, clear_store_confirmations
 from fedbandit.coordinator.restore.late_settings import record_writes
 from fedbandit.coordinator.results.inputs import get_current_results
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery, Budget
@@ -180,34 +181,15 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
 
 
 def _clear_confirmations(state: CoordinatorState, plan: Plan, has_segment_offers: bool) -> None:
-    """A store can receive the result of `plan` unreported, and a later change can restore the confirmed tag."""
-    for account in plan.accounts:
-        previous = state.accounts.get(account.store_id, account)
-        has_moved, has_other_role = previous.segment != account.segment, previous.is_holdout != account.is_holdout
-        has_other_role |= previous.profile != account.profile
-        if (
-            (has_moved or has_other_role)
-            and (contact := state.contacts.get(account.store_id))
-            and contact.catalogue_tag
-        ):
-            tag = b"" if has_other_role or has_segment_offers else state.get_catalogue_tag(account.store_id)
-            state.contacts[account.store_id] = replace(
-                contact, catalogue_tag=tag, tag_revision=state.catalogue_revision
-            )
+    clear_store_confirmations(state, plan.accounts, has_segment_offers)
     revision = state.catalogue_revision + 1  # `write_plan` raises it in both cases below.
     if plan.holdout_offer_ids is not None and (
         plan.holdout_offer_ids != state.holdout_offer_ids
         or uses_existing_system(plan.holdout_design) != uses_existing_system(state.holdout_design)
     ):
         state.holdout_revision = revision
-    if (new := plan.catalogue) is not None:
-        old = state.catalogue
-        offers = set(old.offers) ^ set(new.offers)
-        segments = {name for names in {offer.segments for offer in offers} for name in names or state.segments}
-        has_limits = old.limits_offers or new.limits_offers or old.level_lifts != new.level_lifts
-        if has_limits and replace(old, offers=(), utc_offsets_s=None) != replace(new, offers=(), utc_offsets_s=None):
-            segments = set(state.segments)
-        state.segment_revisions.update(dict.fromkeys(sorted(segments), revision))
+    if plan.catalogue is not None:
+        clear_segment_confirmations(state, plan.catalogue, revision)
 
 
 def _record_segment_limits(state: CoordinatorState, catalogue: Catalogue) -> None:

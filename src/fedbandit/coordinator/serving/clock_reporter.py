@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 
-from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.state.commands import ReportContacts, Tick
 from fedbandit.coordinator.state.contacts import ContactRecorder
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
 from fedbandit.coordinator.state.machine import CoordinatorMachine
@@ -99,6 +99,7 @@ class ClockReporter:
         grace_end_s, first_tick_index = math.inf, 0
         is_provisional = machine.state.logged_time.is_provisional
         correction_number = machine.state.logged_time.correction_number
+        report: ReportContacts | None = None
         while True:
             if machine.state.logged_time.correction_number != correction_number:
                 correction_number = machine.state.logged_time.correction_number
@@ -121,6 +122,8 @@ class ClockReporter:
             time_ms = to_milliseconds(report_s)
             # While the cluster grows, time must advance with as few clocks as the log needs votes.
             replica_count = (self._group_commit.log.get_status().voter_count or self._replica_count) | 1
+            takes_report = machine.state.cluster_version >= 6
+            report = report or (self.contacts.take_report() if takes_report else None)
             tick = Tick(
                 self._replica_name,
                 replica_count,
@@ -130,13 +133,15 @@ class ClockReporter:
                 new_catalogue_tags={},
                 clock_lead_ms=max(0, to_milliseconds(clock_s - report_s)),
                 time_correction_number=correction_number,
-                contacts=self.contacts.take_block(),
+                contacts=None if takes_report else self.contacts.take_block(),
             )
             try:
-                await self._group_commit.commit(tick)
+                commit = self._group_commit.commit
+                await (commit(tick) if report is None else asyncio.gather(commit(tick), commit(report)))  # One round.
             except LogUnavailableError:
-                self._next_tick_deadline_s = -math.inf
+                self._next_tick_deadline_s, self.first_used_tokens = -math.inf, tokens | self.first_used_tokens
                 continue
+            report = None
             logged_s, observed_at_s = machine.state.time_ms / 1000, clock.get_monotonic_s()
             now_s, is_provisional = time.monotonic(), machine.state.logged_time.is_provisional
             if now_s > self._next_tick_deadline_s:

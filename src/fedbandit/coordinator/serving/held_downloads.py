@@ -5,6 +5,7 @@ Invariant: a ticket or a report is a function of the state after a quorum read. 
 
 import asyncio
 import functools
+import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
 
@@ -124,8 +125,8 @@ class GroupChecker:
     only delays its notice: its worker asks again at once. The groups that have waited longest go first.
     """
 
-    def __init__(self, witness_key: bytes) -> None:
-        self._witness_key = witness_key
+    def __init__(self, witness_key: bytes, core_id: bytes = b"") -> None:
+        self._witness_key, self._core_id = witness_key, core_id
         self._revision: tuple[int, int] | None = None
         self.current_groups: dict[bytes, _GroupKey] = {}
         """Those that the present catalogues have not ended. Checking one again is quick."""
@@ -141,7 +142,8 @@ class GroupChecker:
                 yield HoldReport(revision, waited_s, [GroupReport(b"", has_ended=True)] * len(query.groups), None)
             else:
                 changed_ids = list_changed_store_ids(state, query.revision.settings_revision)
-                yield HoldReport(revision, waited_s, [reports[group] for group in query.groups], changed_ids)
+                groups = [reports[group] for group in query.groups]
+                yield HoldReport(revision, waited_s, groups, changed_ids, self._core_id)
 
     def _check_groups(self, state: CoordinatorState, groups: set[bytes]) -> dict[bytes, GroupReport]:
         revision = state.version.epoch, state.catalogue_revision
@@ -179,7 +181,7 @@ class HoldReporter:
         self._machine = group_commit.replicated.machine
         self._find_refusal = find_refusal
         self._record_confirmations = record_confirmations
-        self._checker = GroupChecker(witness_key)
+        self._checker = GroupChecker(witness_key, secrets.token_bytes(8))
         self._queries: list[tuple[HoldQuery, Respond, float]] = []
         self._has_queries = asyncio.Event()
 

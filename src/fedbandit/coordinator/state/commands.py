@@ -127,6 +127,14 @@ class ContactBlock(LoggedCommand, frozen=True):
     """`contacts.INDEX_PAIR` for each request, in the order of the replies."""
 
 
+class ReportContacts(LoggedCommand, frozen=True, tag=47):
+    """Replaces `Tick.contacts` from cluster version 6 on. It can be logged late or twice."""
+
+    block: ContactBlock
+    observations: tuple[tuple[int, int], ...]
+    """For each of `block.updates`, the `catalogue_revision` and the `tick_count` of the state that answered it."""
+
+
 class Tick(LoggedCommand, frozen=True, tag=3):
     replica_name: str
     replica_count: int
@@ -377,6 +385,7 @@ Command = (
     | ReserveBlock
     | MergeBlock
     | Tick
+    | ReportContacts
     | PublishEstimates
     | ApplyChange
     | CloseCohorts

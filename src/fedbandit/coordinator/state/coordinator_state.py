@@ -103,7 +103,11 @@ class Contact(msgspec.Struct, frozen=True, array_like=True, gc=False):
     own_budget: OwnBudget | None = None
     """The same. None until the store has reported it, which 0.3.0 does not."""
     tag_revision: int = 0
-    """The `catalogue_revision` at which `catalogue_tag` was logged. See `CoordinatorState.get_catalogue_tag`."""
+    """The `catalogue_revision` at which `catalogue_tag` was observed, or before log format 6, logged."""
+    tag_tick_count: int = 0
+    """The same by `LoggedTime.tick_count`, which orders the reports of different replicas."""
+    confirmed_revision: int = 0
+    """The last `tag_revision` with a tag. 0 before log format 6, and after a change of the store itself."""
 
 
 class PendingIncrement(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -228,6 +232,10 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """By segment name, the last `catalogue_revision` that changed what its stores receive."""
     holdout_revision: int = 0
     """The same for the offers of the holdout."""
+    recall_revisions: dict[str, int] = {}
+    """From log format 6 on, the same for the changes that may have withdrawn an offer from the segment."""
+    store_revision: int = 0
+    """From log format 6 on, the same for a change of any store's segment, profile or role."""
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = {}
     """By offer number, oldest first."""
     holdout_offer_ids: tuple[str, ...] = ()
@@ -408,6 +416,14 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         if (tag := self.get_catalogue_tag(account.store_id)) is None:
             return contact.catalogue_revision == self.catalogue_revision
         return tag != b"" and tag == self.get_store_catalogue(account).tag  # An empty tag needs no encoding.
+
+    def has_confirmed_recalls(self, account: Account) -> bool:
+        """Return whether the store has confirmed every change that may have withdrawn one of its offers."""
+        if (contact := self.contacts.get(account.store_id)) is None:
+            return False
+        min_revision = max(self.recall_revisions.get(account.segment, 0), account.is_holdout * self.holdout_revision, 1)
+        end_revision = self.get_confirmation_revision(account.segment, account.is_holdout)
+        return min_revision <= contact.confirmed_revision < end_revision or self.has_current_catalogue(account)
 
     def raise_cluster_version(self, version: int) -> None:
         """Stop a replica that could not read the records that follow."""

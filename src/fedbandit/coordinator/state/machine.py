@@ -32,6 +32,7 @@ from fedbandit.coordinator.state.commands import (
     MergeBlock,
     PublishEstimates,
     PublishReleasedEstimates,
+    ReportContacts,
     ReportEstimatorFailure,
     ReportLedgers,
     ReportMirroredChange,
@@ -44,7 +45,7 @@ from fedbandit.coordinator.state.commands import (
     StartSession,
     Tick,
 )
-from fedbandit.coordinator.state.contacts import apply_contacts
+from fedbandit.coordinator.state.contacts import apply_contact_report, apply_contacts
 from fedbandit.coordinator.state.coordinator_state import EMPTY_ESTIMATES, CoordinatorState
 from fedbandit.coordinator.state.logged_time import to_milliseconds
 from fedbandit.coordinator.state.time_correction import record_elapsed_time
@@ -53,6 +54,7 @@ from fedbandit.coordinator.state.uploads import apply_merge, apply_resend, apply
 from fedbandit.coordinator.users.sessions import apply_session_command
 from fedbandit.protocol.view import Section, ViewVersion
 from fedbandit.replication.commands import CommandDecoder
+from fedbandit.replication.pacing import split_parts
 from fedbandit.replication.state_machine import FORMAT_VERSION
 
 _COMMAND_DECODER = CommandDecoder(list[Command])
@@ -89,6 +91,8 @@ class CoordinatorMachine:
                 apply_resend(state, command)
             elif isinstance(command, Tick):
                 _apply_tick(state, command)
+            elif isinstance(command, ReportContacts):
+                apply_contact_report(state, command)
             elif isinstance(command, PublishEstimates):
                 _apply_estimates(state, command)
             elif isinstance(command, PublishReleasedEstimates):
@@ -147,10 +151,14 @@ def _apply_tick(state: CoordinatorState, tick: Tick) -> None:
     apply_contacts(state, tick)
     if tick.is_leader:
         state.leader_name = tick.replica_name
+    store_ids = []
     for store_id, token_hash in tick.first_used_tokens.items():
         if (account := state.accounts.get(store_id)) and account.token_hash == token_hash:
             state.accounts[store_id] = replace(account, previous_token_hash=None)
-            state.record_settings_change([store_id])
+            store_ids.append(store_id)
+    # More than `RETAINED_REVISION_COUNT` revisions at once would end every hold.
+    for part in split_parts(store_ids, len(store_ids) if state.log_format_version >= 6 else 1):
+        state.record_settings_change(part)
 
 
 def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None:
