@@ -47,9 +47,11 @@ test-lowest-versions: .venv/lowest/installed
 		hypothesis pytest pytest-timeout pytest-xdist
 	touch $@
 
-# From 0.3.0, under load. Needs its commit in this clone.
+# From 0.3.0 and from 0.4.0, under load. Needs their commits in this clone.
 test-upgrade: install
-	mkdir -p .venv/release
+	mkdir -p .venv/release .venv/release-0.4.0
+	git archive ca9d3096 | tar -x -C .venv/release-0.4.0
+	$(BIN)/python -m tests.faults.rolling_upgrade .venv/release-0.4.0
 	git archive da033c8 | tar -x -C .venv/release
 	$(BIN)/python -m tests.faults.upgrade .venv/release --stores 11 --duration 10 --privacy local
 	$(BIN)/python -m tests.faults.upgrade .venv/release --stores 11 --duration 10 --privacy distributed

@@ -1,7 +1,7 @@
 """Builds release-VERSION.tar.xz: everything that a release stores, and what that release read back from it.
 
-Run it with the release's code, in a checkout of commit ce64bd3 (0.1.0), fb9d3b9 (0.2.0) or da033c8 (0.3.0) after
-`make install`, with etcd 3.4 and GNU tar:
+Its version in commit ca9d3096 built the archives of 0.1.0 to 0.3.0. Run this one with the code of 0.4.0, in a checkout
+of that commit after `make install`, with etcd 3.4 and GNU tar:
 
     PYTHONPATH=. .venv/bin/python THIS_FILE OUTPUT.tar.xz
 
@@ -10,8 +10,8 @@ The archive's keys and tokens protect nothing. Its certificates last a century, 
 
 import asyncio
 import contextlib
-import importlib.metadata
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -24,19 +24,19 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from fedbandit.client.transport import HttpsTransport, TransportError
-from fedbandit.coordinator.changes import RetireOffers, UpsertOffers
-from fedbandit.coordinator.deployment import DeploymentOptions, create_deployment
-from fedbandit.coordinator.evidence import EVIDENCE_ROW_DTYPE
-from fedbandit.coordinator.genesis import decode_state
 
 from fedbandit import StoreClient, TerminalClient
 from fedbandit.admin.client import AdminRefusedError
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from fedbandit.aggregator.deployment import AGGREGATOR_COMMAND, create_aggregator_deployment
 from fedbandit.client import timeline
 from fedbandit.client.agent.server import AgentServer
+from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.client.store_client import load_store_config
 from fedbandit.coordinator.admin.backup_file import decode_backup
+from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpsertOffers
+from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
@@ -49,13 +49,13 @@ from tests.admin import harness
 from tests.client.harness import FixedPlanner
 from tests.waiting import wait_until
 
-IS_FIRST_RELEASE = importlib.metadata.version("fedbandit") == "0.1.0"
-HAS_SETTINGS_COPIES = importlib.metadata.version("fedbandit") >= "0.3.0"
 OFFERS = (
     *(Offer(offer_id, name=offer_id.title(), outcome_window_s=0.1) for offer_id in ("apple", "bread", "donut")),
     Offer("cheese", name="Käse", value=0.5, outcome_window_s=7 * 86_400),
 )
 STORES = {"001": "city", "002": "city", "003": "rural", "004": "rural"}
+FLYER_PRINT_COUNT = 10
+BOOT_ID = b"the boot in which the fixture was built"
 SNAPSHOT_SETTING = "min_snapshot_interval_bytes = 1\n"
 COMMAND_LOCK = threading.Lock()
 """click's test runner replaces the environment and standard output of the whole process."""
@@ -83,9 +83,7 @@ class EvenPlanner(FixedPlanner):
     """Divides the cost evenly between the count and the sum, and saves its plan as the product's planner does."""
 
     def dump(self):
-        return encode_message(
-            (1, ["apple"], False, 10.0) if IS_FIRST_RELEASE else (2, ["apple"], False, 10.0, [200], 20)
-        )
+        return encode_message((3, ["apple"], False, 10.0, [200], 20))
 
     def advance(self, status):
         seal = super().advance(status)
@@ -95,10 +93,10 @@ class EvenPlanner(FixedPlanner):
 class FailingTransport(HttpsTransport):
     failing_path = None
 
-    def post(self, replica_url, path, *arguments):
+    def post(self, replica_url, path, *arguments, **options):
         if path == self.failing_path:
             raise TransportError("the link is down")
-        return super().post(replica_url, path, *arguments)
+        return super().post(replica_url, path, *arguments, **options)
 
 
 def serve_until(store, is_finished):
@@ -167,8 +165,6 @@ def make_every_change(chain):
     chain.run_command("offers", "retire", "soap")
     chain.run_command("offers", "set-campaign", "--end", "2199-12-31")
     chain.run_command("token", "rotate")
-    if IS_FIRST_RELEASE:
-        return
     limits = ("--segments", "airport", "--max-view-age", "12h", "--prior-rate", "4%")
     chain.run_command("offers", "add", "gum", "--name", "Gum", "--value", "1", *limits)
     chain.run_command("stores", "set-budget", "005", "--epsilon", "2", "--renew-every-days", "30")
@@ -177,6 +173,46 @@ def make_every_change(chain):
     )
     traffic_path = chain.write_file("traffic.csv", "store_id,checkouts\nh1,10\nh2,20\nh3,30\nh4,40\n")
     chain.run_command("holdout", "start", traffic_path, "--share", "0.5")
+
+
+def print_flyer(chain):
+    """Store 007 exports its prints. Store 008 is killed, so its last events are only in its journal."""
+    stores = "id,segment,time_zone,tags\n007,deli,Europe/Berlin,deli\n008,deli,Asia/Tokyo,deli;fuel\n"
+    chain.run_command("stores", "import", chain.write_file("stores.csv", stores))
+    chain.run_command("users", "add", "Maria", "--role", "editor")
+    if len(chain.cluster.configs) > 1:  # Only the tests of this chain take turns with its ports.
+        chain.run_command("gateways", "add", "east", "--host", "127.0.0.1", "--port", 1950, "--link-port", 1960)
+    chain.run_command("offers", "set-level-lifts", 1, 2, 4)
+    chain.run_command("offers", "resume-caps", "--forfeit")
+    flyer = (
+        "offer_id,name,value,tags,end,print_cap,redemption_cap,payload,brand\n"
+        "ham,Ham,3,deli,,5000,,2 für 1,Acme\n"
+        "oil,Oil,2,fuel,2199-01-01 local,,,,Acme\n"
+        "jam,Jam,2,deli,,,5000,,\n"
+    )
+    chain.run_command("offers", "import", chain.write_file("flyer.csv", flyer))
+    chain.run_command("offers", "confirm-caps", "ham", "jam", "--new", "--later")
+    with StoreClient.open(chain.get_store_path("007")) as store, StoreClient.open(chain.get_store_path("008")):
+        print_capped_offer(store)
+        time.sleep(30)  # Further rounds of grants arrive.
+    program = "import runpy, sys; runpy.run_path(sys.argv[1])['print_and_crash'](sys.argv[2])"
+    subprocess.run([sys.executable, "-c", program, __file__, chain.get_store_path("008")], check=True)
+    export = chain.run_command("coupons", "totals", chain.get_store_path("007"))
+    chain.write_file("007-totals.csv", export)
+    return {"print_count": FLYER_PRINT_COUNT, "redemption_count": FLYER_PRINT_COUNT // 2, "export": export}
+
+
+def print_capped_offer(store):
+    for index in range(FLYER_PRINT_COUNT):
+        decision = wait_until(lambda: (each := store.select_offer(["ham"], match_levels={"ham": 2})).offer_id and each)
+        store.record_outcome(decision.decision_id, index % 2 == 0)
+
+
+def print_and_crash(config_path):
+    timeline.read_boot_id = lambda: BOOT_ID
+    print_capped_offer(StoreClient.open(config_path))
+    time.sleep(1)
+    os._exit(0)
 
 
 def leave_pending_increment(chain, store_id, failing_path, best_offer_id):
@@ -239,6 +275,10 @@ def read_chain(chain, backup_name):
         "stores": chain.admin.get_stores(),
         "totals": chain.admin.get_totals().totals,
         "estimates": chain.admin.get_estimates(),
+        "caps": chain.admin.get_caps(),
+        "users": chain.admin.get_users(),
+        "changes": chain.admin.get_changes(),
+        "addresses": json.loads(chain.admin.send_request("/admin/v2/addresses")),
         "evidence": {name: rows[name].tolist() for name in rows.dtype.names},
     }
 
@@ -257,21 +297,20 @@ def check_commands(config):
 
 def build_chain(directory, aggregator_cluster=None, **options):
     chain = Chain(directory, **options)
-    late_copy = restore_without_last_change(chain) if HAS_SETTINGS_COPIES else None
+    late_copy = restore_without_last_change(chain)
     with chain.cluster:
-        if late_copy:
-            wait_until(lambda: chain.admin.get_status().offer_count == len(OFFERS))
-            chain.run_command("stores", "confirm-new", "003")
+        wait_until(lambda: chain.admin.get_status().offer_count == len(OFFERS))
+        chain.run_command("stores", "confirm-new", "003")
         upload_increments(chain)
         stop_snapshots(chain.cluster, late_copy)
-        if late_copy:
-            wait_until(lambda: chain.admin.get_status().offer_count == len(OFFERS) + 1)
-            with contextlib.suppress(AdminRefusedError):
-                chain.admin.submit_change(RetireOffers(("unknown",)))
+        wait_until(lambda: chain.admin.get_status().offer_count == len(OFFERS) + 1)
+        with contextlib.suppress(AdminRefusedError):
+            chain.admin.submit_change(RetireOffers(("unknown",)))
         if aggregator_cluster:
             stop_snapshots(aggregator_cluster)
         expected = {"early": read_chain(chain, "early.backup")}
         make_every_change(chain)
+        expected["flyer"] = print_flyer(chain)
         upload_increments(chain)
         if aggregator_cluster:
             aggregator_cluster.stop_replica(0)
@@ -286,15 +325,14 @@ def build_chain(directory, aggregator_cluster=None, **options):
         expected["stores"] = {store_id: item | read_store(chain, store_id) for store_id, item in stores.items()}
         expected["time_s"] = time.time()
     check_log(chain.cluster)
-    if late_copy:
-        check_commands(chain.cluster.configs[0])
+    check_commands(chain.cluster.configs[0])
     (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
 
 
 def build_archive(output_path):
     certificates.AUTHORITY_VALIDITY = certificates.CERTIFICATE_VALIDITY = timedelta(days=36_500)
     certificates.BACKDATING = timedelta(days=3_650)
-    timeline.read_boot_id = lambda: b"the boot in which the fixture was built"
+    timeline.read_boot_id = lambda: BOOT_ID
     with tempfile.TemporaryDirectory() as name:
         root = Path(name)
         options = ClusterOptions(replica_count=1, base_port=1930, worker_count=1, min_snapshot_interval_bytes=1)

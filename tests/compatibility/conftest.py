@@ -39,7 +39,7 @@ class ReleasedChain(Chain):
         return LocalCluster(find_replica_configs(self.directory.parent / "aggregator"), AGGREGATOR_COMMAND)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def release_version(request):
     return request.param
 

@@ -1,8 +1,9 @@
-"""A pytest plugin that builds logs-0.3.0.msgpack.xz: the logs of a release's own tests, and their replayed states.
+"""A pytest plugin that builds logs-0.4.0.msgpack.xz: the logs of a release's own tests, and their replayed states.
 
-Copy it and state_description.py into tests/compatibility of a checkout of commit da033c8, and run there:
+Its version in commit ca9d3096 built logs-0.3.0.msgpack.xz. Copy this one into a checkout of that commit, and run:
 
-    .venv/bin/python -m pytest -p tests.compatibility.record_logs -m 'not slow' tests/coordinator tests/aggregator
+    .venv/bin/python -m pytest -p tests.compatibility.record_logs -m 'not slow' tests/coordinator tests/aggregator \\
+        tests/client/test_cap*.py
 """
 
 import lzma
@@ -10,15 +11,15 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from fedbandit.coordinator.evidence import view_rows
-from fedbandit.coordinator.genesis import decode_state, encode_state
-from fedbandit.coordinator.machine import CoordinatorMachine
 
+from fedbandit.coordinator.state.evidence import view_rows
+from fedbandit.coordinator.state.genesis import decode_state, encode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.state_machine import FORMAT_VERSION
 from tests.compatibility.state_description import describe_state
 
-OUTPUT_PATH = Path("logs-0.3.0.msgpack.xz")
+OUTPUT_PATH = Path("logs-0.4.0.msgpack.xz")
 MAX_LOG_BYTES = 60_000
 MAX_LOGS_PER_FUNCTION = 8
 MAX_HISTORY_LOG_COUNT = 120
@@ -40,6 +41,8 @@ def record_logs(request):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(CoordinatorMachine, "apply_batch", record_batch)
         yield
+    if "test_unknown_fields" in request.node.nodeid:  # Its logs do not replay.
+        return
     name = request.node.originalname
     max_count = MAX_HISTORY_LOG_COUNT if "restore_histories" in request.node.nodeid else MAX_LOGS_PER_FUNCTION
     for log in logs_by_machine.values():

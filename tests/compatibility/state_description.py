@@ -15,3 +15,18 @@ def describe_state(state, view_rows):
     fields["evidence"] = {name: rows[name].tolist() for name in rows.dtype.names}
     fields["segments"] = {name: (state.get_totals(name), item.checksum) for name, item in state.segments.items()}
     return msgspec.msgpack.decode(encode_message(fields))
+
+
+def is_struct(values):
+    """A struct, unlike a collection, has `values` of several types."""
+    return len(set(map(type, values))) > 1
+
+
+def remove_new_fields(value, released):
+    """A later release may append fields to a struct. Collections, such as the accounts, must keep their size."""
+    if isinstance(value, dict) and isinstance(released, dict):
+        keys = value.keys() & released.keys() if is_struct(value.values()) else value
+        return {key: remove_new_fields(value[key], released.get(key)) for key in keys}
+    if isinstance(value, list) and isinstance(released, list) and (len(value) == len(released) or is_struct(value)):
+        return list(map(remove_new_fields, value, released))
+    return value

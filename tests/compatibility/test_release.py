@@ -1,4 +1,4 @@
-"""The current code opens, whole, everything that releases 0.1.0, 0.2.0 and 0.3.0 stored."""
+"""The current code opens, whole, everything that releases 0.1.0 to 0.4.0 stored."""
 
 import json
 import threading
@@ -11,6 +11,7 @@ from fedbandit import TerminalClient
 from fedbandit.client.agent.server import AgentServer
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW_DTYPE
+from fedbandit.coordinator.state.gateways import ADDRESSES_PATH
 from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.server.deployment import find_free_ports
 from tests.admin.harness import wait_for_sync
@@ -57,6 +58,11 @@ def check_chain(chain, expected):
     check_values(chain.admin.get_totals().totals, expected["totals"])
     for record, released in zip(chain.admin.get_stores(), expected["stores"], strict=True):
         check_values(record, released, released.keys() - {"last_contact_s", "has_current_catalogue"})
+    if "caps" in expected:
+        check_values(chain.admin.get_caps().offers, expected["caps"]["offers"])
+        check_values(chain.admin.get_users(), expected["users"])
+        check_values(chain.admin.get_changes()[: len(expected["changes"])], expected["changes"])
+        check_values(json.loads(chain.admin.send_request(ADDRESSES_PATH)), expected["addresses"])
     chain.run_command("backup", "create", chain.directory / "new.backup")
     check_backup_evidence(chain.directory / "new.backup", expected["evidence"])
 

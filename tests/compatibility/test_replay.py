@@ -1,4 +1,4 @@
-"""A log of 0.2.0 or 0.3.0 replays to the state that its release reached, with restores and refused commands too."""
+"""A log of 0.2.0 to 0.4.0 replays to the state that its release reached, with restores and refused commands too."""
 
 import lzma
 from collections import defaultdict
@@ -10,7 +10,7 @@ import pytest
 from fedbandit.coordinator.state.evidence import view_rows
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
-from tests.compatibility.state_description import describe_state
+from tests.compatibility.state_description import describe_state, remove_new_fields
 
 
 def load_logs(version):
@@ -18,31 +18,17 @@ def load_logs(version):
 
 
 def group_logs():
-    """Return the logs by a name: their index for 0.2.0, and the test that wrote them for 0.3.0."""
+    """Return the logs by a name: their index for 0.2.0, and the test that wrote them for later releases."""
     groups = defaultdict(list)
     for index, log in enumerate(load_logs("0.2.0")):
         groups[f"0.2.0-{index}"].append(log | {"batches": [(*batch, 3) for batch in log["batches"]]})
-    for log in load_logs("0.3.0"):
-        groups[f"0.3.0-{log['name']}"].append(log)
+    for version in ("0.3.0", "0.4.0"):
+        for log in load_logs(version):
+            groups[f"{version}-{log['name']}"].append(log)
     return groups
 
 
 LOGS = group_logs()
-
-
-def is_struct(values):
-    """A struct, unlike a collection, has `values` of several types."""
-    return len(set(map(type, values))) > 1
-
-
-def remove_new_fields(value, released):
-    """A later release may append fields to a struct. Collections, such as the accounts, must keep their size."""
-    if isinstance(value, dict) and isinstance(released, dict):
-        keys = value.keys() & released.keys() if is_struct(value.values()) else value
-        return {key: remove_new_fields(value[key], released.get(key)) for key in keys}
-    if isinstance(value, list) and isinstance(released, list) and (len(value) == len(released) or is_struct(value)):
-        return list(map(remove_new_fields, value, released))
-    return value
 
 
 @pytest.mark.parametrize("group_name", LOGS)
@@ -54,7 +40,11 @@ def test_released_log_replays_to_the_released_state(group_name):
             if position % 50 == 0:
                 machine = CoordinatorMachine(decode_state(encode_state(machine.state)))
         state = machine.state
-        for store_id, contact in state.contacts.items():  # A change of the offers no longer clears each store's tag.
+        contacts = {} if group_name.startswith("0.4.0") else state.contacts
+        for (
+            store_id,
+            contact,
+        ) in contacts.items():  # Since 0.4.0, a change of the offers does not clear each store's tag.
             state.contacts[store_id] = msgspec.structs.replace(contact, catalogue_tag=state.get_catalogue_tag(store_id))
         actual = remove_new_fields(describe_state(machine.state, view_rows), log["state"])
         for name, expected in log["state"].items():

@@ -129,7 +129,8 @@ def start_stores(
     with ViewProbes(probe_config, history_directory) as probes:
         if problem := schedule.wait_for_replicas([probes], time.time()):
             raise RuntimeError(f"the replicas did not start: {problem}")
-        chain.lower_coordinator_limits(deployment_directory, stores)
+        if not (state_directory / "0").exists():  # For stores that continue, it would undo the recorded changes.
+            chain.lower_coordinator_limits(deployment_directory, stores)
         with Fleet(configs, load, state_directory, history_directory) as fleet:
             if not wait_until(lambda: fleet.controls["view_epoch"].all(), START_TIMEOUT_S):
                 raise RuntimeError(f"not every store received a view within {START_TIMEOUT_S} s")

@@ -40,15 +40,15 @@ import fcntl, os
 from tests.faults import operator_faults
 from tests.faults.remote.__main__ import main
 
-def change_offer_until_upgrade(*arguments, change_offer=operator_faults.change_offer):
+def change_until_upgrade(*arguments, change=operator_faults.{function_name}):
     with open(os.environ["OPERATOR_LOCK_PATH"]) as file:
         fcntl.flock(file, fcntl.LOCK_SH)
-        return not file.read() and change_offer(*arguments)
+        return not file.read() and change(*arguments)
 
-operator_faults.change_offer = change_offer_until_upgrade
+operator_faults.{function_name} = change_until_upgrade
 main()
 """
-"""The release's operator runs until the lock file has content."""
+"""The release's operator makes its changes with that function, until the lock file has content."""
 
 
 def read_history(*directories: Path) -> History:
@@ -139,7 +139,7 @@ def main(release_checkout: Path, store_count: int, seed: int, duration_s: float,
     lock_path = directory / "operator.lock"
     lock_path.touch()
     os.environ["OPERATOR_LOCK_PATH"] = str(lock_path)
-    harness = (release_checkout, "-c", LOAD_PROGRAM)
+    harness = (release_checkout, "-c", LOAD_PROGRAM.format(function_name="change_offer"))
     is_distributed = privacy_mode == "distributed"
     hosts = [*["--host", "127.0.0.1"] * 3, *["--aggregator-host", "127.0.0.1"] * 3 * is_distributed]
     start_python(*harness, "init", deployment, "--stores", store_count, *hosts).wait()
