@@ -29,6 +29,8 @@ def group_logs():
 
 
 LOGS = group_logs()
+UNSAVED_NAMES = {"changed_store_ids"}
+"""A snapshot omits them, and only this replay passes through snapshots."""
 
 
 @pytest.mark.parametrize("group_name", LOGS)
@@ -48,4 +50,4 @@ def test_released_log_replays_to_the_released_state(group_name):
             state.contacts[store_id] = msgspec.structs.replace(contact, catalogue_tag=state.get_catalogue_tag(store_id))
         actual = remove_new_fields(describe_state(machine.state, view_rows), log["state"])
         for name, expected in log["state"].items():
-            assert actual[name] == expected, name
+            assert name in UNSAVED_NAMES or actual[name] == expected, name
