@@ -1,12 +1,14 @@
 """Splits a change of many stores into changes that a replica applies quickly."""
 
-from collections.abc import Sequence
+import itertools
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.protocol import limits
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile
 
 T = TypeVar("T")
 
@@ -20,9 +22,8 @@ def split_change(change: changes.Change) -> Sequence[changes.Change]:
     """Return `change` alone if it is within the limit, or if no parts have its effect."""
     match change:
         case changes.UpsertStores():
-            tag_count = max((len(profile.tags) for profile in change.profiles.values()), default=0)
-            parts = split_items(change.stores, MAX_TAGS_PER_CHANGE // max(tag_count, 1))
-            return [_select_stores(change, part) for part in parts]
+            slices = slice_enrolments([each.store_id for each in change.stores], change.profiles)
+            return [_select_stores(change, change.stores[each]) for each in slices]
         case changes.SetBudgets() | changes.ConfirmNewStores():
             return [replace(change, store_ids=part) for part in split_store_list(change.store_ids)]
         case changes.RevokePreviousTokens(store_ids=tuple(store_ids)):
@@ -32,6 +33,18 @@ def split_change(change: changes.Change) -> Sequence[changes.Change]:
             return [changes.RotateStoreTokens(dict(part)) for part in split_store_list(pairs)]
         case _:
             return [change]
+
+
+def slice_enrolments(store_ids: Sequence[str], profiles: Mapping[str, StoreProfile]) -> list[slice]:
+    """Return the longest parts that are within the limits on stores and on tags."""
+    starts, tag_count = [0], 0
+    for index, store_id in enumerate(store_ids):
+        own_count = len(profiles.get(store_id, EMPTY_PROFILE).tags)
+        if index - starts[-1] >= limits.MAX_STORES_PER_CHANGE or tag_count + own_count > MAX_TAGS_PER_CHANGE:
+            starts.append(index)
+            tag_count = 0
+        tag_count += own_count
+    return [slice(*pair) for pair in itertools.pairwise([*starts, len(store_ids)])]
 
 
 def _select_stores(change: changes.UpsertStores, stores: tuple[changes.Enrolment, ...]) -> changes.UpsertStores:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedbandit.admin.change_parts import split_change, split_items
+from fedbandit.admin.change_parts import slice_enrolments, split_change
 from fedbandit.admin.deployment_directory import lock_directory
 from fedbandit.admin.enrolment import (
     build_store_config,
@@ -25,7 +25,7 @@ from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_budgets import BudgetFields, get_coordinator_budget, has_same_budget, plan_budget
 from fedbandit.admin.store_settings import keep_own_settings
 from fedbandit.coordinator.admin.schema import ChainStatus, StoreRecord
-from fedbandit.coordinator.operator_changes.change_api import check_store_count
+from fedbandit.coordinator.operator_changes.change_api import check_store_count, check_tag_count
 from fedbandit.coordinator.operator_changes.changes import (
     ConfirmNewStores,
     Enrolment,
@@ -37,7 +37,7 @@ from fedbandit.coordinator.operator_changes.changes import (
 from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.limits import MAX_SEGMENT_COUNT
+from fedbandit.protocol.limits import MAX_CHAIN_TAG_COUNT, MAX_SEGMENT_COUNT
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.protocol.store_profile import StoreProfile, compute_utc_offsets
 from fedbandit.server.http import generate_token, hash_token
@@ -105,7 +105,7 @@ def plan_import(
     plan = StoreImport(added, moved, len(segments) - len(added | moved | profiles), absent_ids, profiles)
     if added:
         check_store_count(len(old_segments) + len(added))  # The cluster sees a large import only part by part.
-    _check_segment_counts(plan, Counter(old_segments.values()))
+    _check_parts(plan, segments, enrolled)
     return plan
 
 
@@ -118,20 +118,32 @@ def _list_moves(plan: StoreImport) -> list[tuple[str, str, str]]:
     return sorted((old, new, store_id) for store_id, (old, new) in plan.moved.items())
 
 
-def _check_segment_counts(plan: StoreImport, store_counts: Counter[str]) -> None:
-    """The limit applies after each part. `store_counts` is by segment, and becomes that after the import."""
-    steps = [*((old, new) for old, new, _ in _list_moves(plan)), *(("", new) for new in plan.added.values())]
-    segment_counts = []
-    for part in split_items(tuple(steps)):
-        store_counts.subtract(old for old, _ in part)
-        store_counts.update(new for _, new in part)
+def _check_parts(plan: StoreImport, segments: Mapping[str, str], enrolled: Sequence[StoreRecord]) -> None:
+    """The cluster checks the chain's limits after each part, and so would refuse an import only midway."""
+    old_segments = {record.store_id: record.segment for record in enrolled}
+    old_tag_counts = {key: len(each.tags) for key, each in list_profiles(enrolled).items()} if plan.profiles else {}
+    store_ids = [*(store_id for _, _, store_id in _list_moves(plan)), *plan.added, *plan.updated_ids]
+    store_counts, tag_count = Counter(old_segments.values()), sum(old_tag_counts.values())
+    segment_counts, tag_counts = [], []
+    for part in map(store_ids.__getitem__, slice_enrolments(store_ids, plan.profiles)):
+        store_counts.subtract(old_segments[each] for each in part if each in old_segments)
+        store_counts.update(segments[each] for each in part)
         segment_counts.append(len(+store_counts))
+        changed_ids = filter(plan.profiles.__contains__, part)
+        tag_count += sum(len(plan.profiles[each].tags) - old_tag_counts.get(each, 0) for each in changed_ids)
+        tag_counts.append(tag_count)
     if segment_counts[-1] > MAX_SEGMENT_COUNT:
         raise InputError(f"the change would make {segment_counts[-1]} segments, and the limit is {MAX_SEGMENT_COUNT}")
     if max(segment_counts) > MAX_SEGMENT_COUNT:
         raise InputError(
             f"the import is applied in parts, between which {max(segment_counts)} old and new segments would have "
             f"stores, and the limit is {MAX_SEGMENT_COUNT}; first move these stores to one segment"
+        )
+    check_tag_count(tag_counts[-1])
+    if max(tag_counts) > MAX_CHAIN_TAG_COUNT:
+        raise InputError(
+            f"the import is applied in parts, between which all stores would have {max(tag_counts):,} tags, and the "
+            f"limit is {MAX_CHAIN_TAG_COUNT:,}; first import the stores that lose tags"
         )
 
 
@@ -151,7 +163,7 @@ def prepare_import(
     change = UpsertStores(tuple(enrolments), plan.profiles, offsets_s)
     if is_dry_run:
         for part in split_change(change):
-            session.client.submit_change(part, is_dry_run=True)
+            session.preview_change(part)
     elif enrolments:
         session.tokens.add_tokens(tokens.items(), privacy, "enrolment")
         return change

@@ -11,7 +11,13 @@ from fedbandit.admin.chain_budget import BudgetUpdate
 from fedbandit.admin.enrolment import convert_to_budget
 from fedbandit.admin.session import AdminSession
 from fedbandit.admin.store_urls import check_store_url
-from fedbandit.cli.admin_options import deployment_session_option, dry_run_option, parse_argument_id, session_option
+from fedbandit.cli.admin_options import (
+    confirm_option,
+    deployment_session_option,
+    dry_run_option,
+    parse_argument_id,
+    session_option,
+)
 from fedbandit.cli.csv_options import INPUT_FILE, encoding_option
 from fedbandit.cli.output import format_option, json_option, print_table, write_json
 from fedbandit.cli.profile_warnings import warn_about_time_zones, warn_about_unused_tags
@@ -42,13 +48,16 @@ def command() -> None:
 @command.command("import")
 @click.argument("csv_path", metavar="FILE.csv", type=INPUT_FILE)
 @deployment_session_option
+@confirm_option
 @dry_run_option
 @json_option
 @encoding_option
 def import_stores(
     csv_path: Path, session: AdminSession, is_dry_run: bool, json_path: Path | None, encoding: str
 ) -> None:
-    """Enrol the new stores of a CSV file and update the others: all or none, or above 25,000 in parts.
+    """Enrol the new stores of a CSV file and update the others: all or none.
+
+    Above 25,000 stores or 250,000 new tags, it checks the whole file first, and then applies it in parts.
 
     Columns: store_id, segment, and optionally time_zone and tags, which stay as they are without their column.
     Writes stores/STORE_ID/store.toml beside admin.toml for each listed store that has none. Enrolled stores keep

@@ -103,6 +103,10 @@ def check_store_count(store_count: int) -> None:
     _check_count("stores", store_count, limits.MAX_ENROLLED_STORE_COUNT)
 
 
+def check_tag_count(tag_count: int) -> None:
+    _check_count("tags of all stores", tag_count, limits.MAX_CHAIN_TAG_COUNT)
+
+
 def _check_cluster_version(state: CoordinatorState, change: changes.Change) -> None:
     if (version := change.get_min_cluster_version()) > state.cluster_version:
         raise InputError(
@@ -215,7 +219,7 @@ def _check_profiles(state: CoordinatorState, change: changes.UpsertStores) -> No
             )
     kept = (each.profile for each in state.accounts.settings if each.profile and each.store_id not in change.profiles)
     tag_count = sum(len(profile.tags) for profile in (*kept, *change.profiles.values()))
-    _check_count("tags of all stores", tag_count, limits.MAX_CHAIN_TAG_COUNT)
+    check_tag_count(tag_count)
 
 
 def _check_tagged_offers(state: CoordinatorState, offers: list[Offer]) -> None:
