@@ -1,11 +1,14 @@
 """One replica grows to three. `run_load` checks that no increment is lost or counted twice."""
 
+import functools
 import random
+import re
 import shutil
 import time
 
 import pytest
 
+from fedbandit.admin.health import probe_replicas
 from fedbandit.server.deployment import find_free_ports
 from fedbandit.server.local_cluster import ClusterError
 from tests.admin.harness import Chain, list_ledgers, run_chain, run_load, upload_evidence, wait_for_progress
@@ -166,3 +169,54 @@ def test_crashes_during_the_growth_leave_one_working_cluster(tmp_path, seed):
                 chain.cluster.start_replica(index)
         chain.run_command("status", "--wait", 120)
         assert all(ledger[0] >= merged_counts[store_id] for store_id, ledger in list_ledgers(chain).items())
+
+
+def copy_operator_directory(chain, directory):
+    """The documented steps leave no data directory on the operator's machine."""
+    return shutil.copytree(chain.directory, directory, ignore=shutil.ignore_patterns("data"))
+
+
+def test_first_replica_that_waits_says_so_and_serves_again_after_the_cancellation(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        add_replicas(chain)
+        directory = copy_operator_directory(chain, tmp_path / "operator")
+        cancel_growth = functools.partial(chain.run_command, "replicas", "cancel-growth", "--config", directory)
+        chain.cluster.stop_replica(0)
+        assert "may have grown" in cancel_growth(exit_code=1)
+        for index in (0, 1):
+            chain.cluster.start_replica(index)
+        wait_until(lambda: all(report.is_running for report in probe_replicas(chain.admin)[:2]))
+        assert re.search("waiting .* cannot grow yet: replica-", chain.run_command("status", exit_code=1))
+        assert "stop the new replicas" in cancel_growth(exit_code=1)
+        chain.cluster.stop_replica(1)
+        cancel_growth()
+        shutil.copy(directory / "replica-1/replica.toml", chain.cluster.config_paths[0])
+        chain.run_command("status", "--wait", 120, "--config", directory)
+
+
+def test_grown_cluster_is_not_cancelled_while_its_replicas_wait_or_the_first_is_an_old_image(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        cluster, replica_directory = chain.cluster, chain.directory / "replica-1"
+        cluster.pause_replica(0)
+        shutil.copytree(replica_directory, tmp_path / "image")
+        cluster.resume_replica(0)
+        add_replicas(chain)
+        directory = copy_operator_directory(chain, tmp_path / "operator")
+        cancel_growth = functools.partial(chain.run_command, "replicas", "cancel-growth", "--config", directory)
+        for index in (1, 2):
+            cluster.start_replica(index)
+        chain.run_command("status", "--wait", 120)
+        for index in range(3):
+            cluster.kill_replica(index)
+        cluster.start_replica(0)
+        wait_until(lambda: probe_replicas(chain.admin)[0].is_running)
+        assert "may have grown" in cancel_growth(exit_code=1)
+
+        shutil.copy(chain.directory / "changes.sqlite", directory)
+        cluster.kill_replica(0)
+        shutil.rmtree(replica_directory)
+        shutil.move(tmp_path / "image", replica_directory)
+        cluster.start_replica(0)
+        cluster.wait_until_ready([0])
+        assert "has grown" in cancel_growth(exit_code=1)
+        assert (directory / "replica-3/replica.toml").exists()

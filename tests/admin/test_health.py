@@ -1,14 +1,17 @@
 """The replica probe, over a fake link."""
 
+import time
+
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedbandit.admin.client import AdminClient, UnavailableError
 from fedbandit.admin.enrolment import AdminConfig
-from fedbandit.admin.health import probe_replicas
+from fedbandit.admin.health import ReplicaReport, is_degraded, probe_replicas
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.protocol.store_config import PrivacyConfig
-from fedbandit.server.replica_status import REPLICA_PATH, ReplicaStatus
+from fedbandit.server.replica_status import REPLICA_PATH, GatewayLinks, ReplicaStatus
 from fedbandit.server.routes import READY_PATH
 
 STATUS = ReplicaStatus(
@@ -51,3 +54,15 @@ def test_replica_that_is_not_ready_still_reports_a_refused_token():
 def test_current_replica_refuses_a_wrong_token():
     with pytest.raises(RefusedError):
         probe_replicas(ReplayingReplicaClient(has_quorum=True, is_token_valid=False))
+
+
+@pytest.mark.parametrize(("names", "is_expected"), [("abc", False), ("a", True), ("ab", True), ("aab", True)])
+def test_replica_that_no_url_reaches_counts_as_down(names, is_expected):
+    reports = [ReplicaReport("", True, replace(STATUS, name=name, replica_count=3)) for name in names]
+    assert is_degraded(reports) == is_expected
+
+
+@pytest.mark.parametrize(("validity_s", "is_expected"), [(3_600, False), (-1, True)])
+def test_gateway_with_an_expired_certificate_counts_as_down(validity_s, is_expected):
+    gateway = GatewayLinks("west", "https://west.test", 1, certificate_expiry_s=time.time() + validity_s)
+    assert is_degraded([ReplicaReport("", True, replace(STATUS, gateways=(gateway,)))]) == is_expected

@@ -15,6 +15,7 @@ from fedbandit.coordinator.restore import settings_mirror
 from fedbandit.coordinator.restore.epochs import capture_settings
 from fedbandit.coordinator.restore.settings_mirror import SettingsMirror, read_settings_file, write_settings_file
 from fedbandit.coordinator.state.commands import Tick
+from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.errors import StorageError
 from fedbandit.replication import pacing
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
@@ -45,7 +46,9 @@ def config(tmp_path, monkeypatch):
     monkeypatch.setattr(settings_mirror, "LEDGER_INTERVAL_S", float("inf"))
     (tmp_path / "disk").mkdir()
     replication = SimpleNamespace(cluster_id="chain", members=["replica"])
-    return SimpleNamespace(name="replica", settings_path=tmp_path / "disk" / "settings.backup", replication=replication)
+    return SimpleNamespace(
+        name="replica", settings_path=tmp_path / "disk" / "settings.backup", replication=replication, clock=Clock()
+    )
 
 
 @contextlib.contextmanager

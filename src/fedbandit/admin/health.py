@@ -47,8 +47,21 @@ def wait_for_replicas(client: ServiceClient[ConfigT], timeout_s: float) -> list[
 
 
 def is_degraded(reports: Sequence[ReplicaReport]) -> bool:
-    is_connected = all(gateway.worker_count for gateway in combine_gateways(reports))
-    return not (is_connected and all(report.is_available for report in reports))
+    if any(not gateway.worker_count or has_expired(gateway) for gateway in combine_gateways(reports)):
+        return True
+    return bool(count_unlisted_replicas(reports)) or not all(report.is_available for report in reports)
+
+
+def has_expired(gateway: GatewayLinks) -> bool:
+    """Its link needs only its token, but stores refuse its certificate."""
+    return gateway.certificate_expiry_s is not None and gateway.certificate_expiry_s < time.time()
+
+
+def count_unlisted_replicas(reports: Sequence[ReplicaReport]) -> int:
+    """Return how many of the cluster's replicas no URL stands for. Two URLs can reach one replica."""
+    statuses = [report.status for report in reports if report.status is not None]
+    listed_count = len({status.name for status in statuses}) + len(reports) - len(statuses)
+    return max([0, *(status.replica_count - listed_count for status in statuses)])
 
 
 def combine_gateways(reports: Sequence[ReplicaReport], urls: Mapping[str, str] | None = None) -> list[GatewayLinks]:

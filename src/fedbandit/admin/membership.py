@@ -11,7 +11,8 @@ from fedbandit.admin.authority import Authority
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
 from fedbandit.admin.gateways import assign_gateway_ports, update_replica_addresses
-from fedbandit.admin.health import probe_replicas
+from fedbandit.admin.health import ReplicaReport, probe_replicas
+from fedbandit.admin.session import AdminSession
 from fedbandit.client.agent.api import is_loopback_host
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import create_directory_durably, sync_directory, write_atomically
@@ -20,6 +21,7 @@ from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.growth import prepare_founder
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.deployment import PORTS_PER_REPLICA, REPLICA_FILE_NAME, create_member
+from fedbandit.server.growth_wait import WAITING_TEXT
 
 Configs = Mapping[Path, ReplicaConfig]
 
@@ -66,17 +68,16 @@ def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int
     return new_paths
 
 
-def cancel_growth(directory: DeploymentDirectory, client: AdminClient) -> Path:
-    """Return to the single replica, unless its log is replicated already. Return its configuration path."""
+def cancel_growth(directory: DeploymentDirectory, session: AdminSession) -> Path:
+    """Return to the single replica, if that says that its log is not replicated. Return its configuration path."""
     with lock_directory(directory.path):
-        (path, config), *added = directory.read_replica_configs().items()
-        first, *others = (DataDirectory(each.parent / "data") for each, _ in [(path, config), *added])
-        was_single = first.sqlite_directory.exists() or any(each.read_marker() for each in others)
-        if not (added and was_single) or any(each.has_replicated_log for each in (first, *others)):
+        configs = directory.read_replica_configs()
+        (path, config), *added = configs.items()
+        if not added or any(DataDirectory(each.parent / "data").has_replicated_log for each in configs):
             raise InputError("no growth from one replica is under way")
-        for report in probe_replicas(client):
-            if report.status is not None and report.status.replica_count > 1:
-                raise InputError(f"the cluster has grown already: {report.url} holds the replicated log")
+        urls = tuple(each.url for each in configs.values())
+        reports = probe_replicas(AdminClient(replace(session.client.config, replica_urls=urls)))
+        _check_single_log(config.name, reports, session.changes.read_replica_count())
         for added_path, _ in added:
             with DataDirectory(added_path.parent / "data").lock():  # It fails while that replica runs here.
                 pass
@@ -88,6 +89,20 @@ def cancel_growth(directory: DeploymentDirectory, client: AdminClient) -> Path:
         sync_directory(directory.path)
         update_replica_addresses(directory)
     return path
+
+
+def _check_single_log(name: str, reports: Sequence[ReplicaReport], recorded_count: int) -> None:
+    """A missing answer is no evidence. Nor is that of an old image of the first replica, so `recorded_count` counts."""
+    first, *added = reports
+    if (count := max([recorded_count, *(each.status.replica_count for each in reports if each.status)])) > 1:
+        raise InputError(f"the cluster has grown already: {count} replicas have served from the replicated log")
+    if first.status is None and WAITING_TEXT not in (first.error or ""):
+        raise InputError(
+            f"the cluster may have grown, because {name} does not confirm that it still has the only log "
+            f"({first.error}); start it if it is down, and see `fedbandit status`"
+        )
+    if urls := [each.url for each in added if each.is_running]:
+        raise InputError(f"the growth can still complete while {' and '.join(urls)} runs; stop the new replicas first")
 
 
 def _repeats_first_growth(configs: Sequence[ReplicaConfig], hosts: Sequence[str], port: int | None) -> bool:

@@ -13,6 +13,8 @@ class Schema(NamedTuple):
     first_table: str
     steps: tuple[tuple[str, ...], ...]
     """The statements that raise the format version by one, from `FIRST_FORMAT_VERSION` on."""
+    added_tables: tuple[str, ...] = ()
+    """Release 0.4.0 ignores them, so they raise no version, and an upgrade can be rolled back."""
 
     @property
     def format_version(self) -> int:
@@ -33,11 +35,24 @@ CHANGES_SCHEMA = Schema(
             "CREATE TABLE settings (epoch INTEGER PRIMARY KEY, position, change_epoch, change_number, content)",
         ),
     ),
+    ("checksums (command_id TEXT PRIMARY KEY, checksum)", "forked_settings (content)", "cluster (replica_count)"),
 )
 
 
 def migrate_schema(connection: sqlite3.Connection, schema: Schema, path: Path) -> None:
     """Also creates the tables of an empty file."""
+    if connection.execute("PRAGMA user_version").fetchone() != (schema.format_version,):
+        _raise_version(connection, schema, path)
+    for table in schema.added_tables:
+        try:
+            connection.execute(f"CREATE TABLE IF NOT EXISTS {table}")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_READONLY:
+                raise
+            connection.execute(f"CREATE TEMPORARY TABLE {table}")  # A restore needs only to read the file.
+
+
+def _raise_version(connection: sqlite3.Connection, schema: Schema, path: Path) -> None:
     connection.execute("BEGIN IMMEDIATE")
     (version,) = connection.execute("PRAGMA user_version").fetchone()
     if version == 0:

@@ -7,6 +7,7 @@ store.toml can therefore be written again after any crash, and a restore can rep
 import contextlib
 import functools
 import sqlite3
+import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
@@ -15,18 +16,25 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from fedbandit.admin.migrations import CHANGES_SCHEMA, TOKENS_SCHEMA, Schema, migrate_schema
+from fedbandit.coordinator.audit.trail import MAX_ENTRY_COUNT, AuditEntry
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReceipt
 from fedbandit.coordinator.restore.change_record import ChangeRecord
+from fedbandit.coordinator.restore.forks import includes_history, list_missing_entries
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_file import decode_settings
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.store_config import PrivacyConfig
+from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.server.http import hash_token
 
 TOKENS_FILE_NAME = "tokens.sqlite"
 CHANGES_FILE_NAME = "changes.sqlite"
 MAX_RENEWED_COPY_BYTES = 1_000_000
 """A larger copy of the settings is not downloaded again after a change that is recorded here."""
+
+_COPIES_QUERY = """SELECT 'settings', rowid, content FROM settings
+    UNION ALL SELECT 'forked_settings', rowid, content FROM forked_settings"""
 
 TokenPurpose = Literal["enrolment", "rotation"]
 
@@ -53,8 +61,7 @@ class _RecordFile:
         try:
             with contextlib.closing(sqlite3.connect(self.path, timeout=60)) as connection, connection:
                 connection.execute("PRAGMA synchronous = EXTRA")
-                if connection.execute("PRAGMA user_version").fetchone() != (self.schema.format_version,):
-                    migrate_schema(connection, self.schema, self.path)
+                migrate_schema(connection, self.schema, self.path)
                 yield connection
         except (sqlite3.Error, msgspec.DecodeError) as error:
             raise ConfigurationError(f"cannot use {self.path}: {error}") from error
@@ -107,11 +114,21 @@ class TokenRecords(_RecordFile):
             return [(store_id, IssuedToken(token, decode_privacy(privacy))) for store_id, token, privacy in rows]
 
 
+def _compute_checksum(row: tuple[object, ...]) -> int:
+    return zlib.crc32(encode_message(row))
+
+
+def _write_checksum(connection: sqlite3.Connection, command_id: str) -> None:
+    for row in connection.execute("SELECT * FROM changes WHERE command_id = ?", [command_id]).fetchall():
+        connection.execute("REPLACE INTO checksums VALUES (?, ?)", [command_id, _compute_checksum(row)])
+
+
 def _confirm_change(connection: sqlite3.Connection, command_id: str, receipt: ChangeReceipt | None) -> None:
     connection.execute("UPDATE changes SET is_confirmed = 1 WHERE command_id = ?", [command_id])
     if receipt is not None:
         statement = "UPDATE changes SET epoch = ?, change_count = ?, time_ms = ? WHERE command_id = ?"
         connection.execute(statement, [receipt.epoch, receipt.number - 1, receipt.time_ms, command_id])
+    _write_checksum(connection, command_id)
 
 
 class ChangeRecords(_RecordFile):
@@ -124,6 +141,7 @@ class ChangeRecords(_RecordFile):
         row = (position.epoch, position.number - 1, msgspec.json.encode(change), command_id)
         with self._open_transaction() as connection:
             connection.execute("INSERT INTO changes VALUES (?, ?, ?, ?, NULL, 0)", row)
+            _write_checksum(connection, command_id)
 
     def confirm_change(self, command_id: str, receipt: ChangeReceipt | None) -> None:
         with self._open_transaction() as connection:
@@ -132,24 +150,32 @@ class ChangeRecords(_RecordFile):
     def remove_change(self, command_id: str) -> None:
         with self._open_transaction() as connection:
             connection.execute("DELETE FROM changes WHERE command_id = ?", [command_id])
+            connection.execute("DELETE FROM checksums WHERE command_id = ?", [command_id])
 
-    def list_changes(self) -> list[ChangeRecord]:
+    def list_changes(self, warnings: list[str] | None = None) -> list[ChangeRecord]:
+        """Omit the records that fail their checksums, and describe them in `warnings`."""
         with self._open_transaction() as connection:
-            rows = connection.execute("SELECT * FROM changes ORDER BY rowid")
-            return [
-                ChangeRecord(
-                    command_id,
-                    ChangePosition(epoch, count + 1),
-                    time_ms,
-                    bool(is_confirmed),
-                    msgspec.json.decode(encoded, type=Change),
+            connection.execute("BEGIN")
+            checksums = dict(connection.execute("SELECT * FROM checksums"))
+            rows = connection.execute("SELECT * FROM changes ORDER BY rowid").fetchall()
+            lost_ids = checksums.keys() - {row[3] for row in rows}
+            records, problems = [], [f"the record of command {each!r} is missing" for each in sorted(lost_ids)]
+            for row in rows:
+                epoch, count, encoded, command_id, time_ms, is_confirmed = row
+                if command_id in checksums and checksums[command_id] != _compute_checksum(row):
+                    problems.append(f"the record {encoded!r:.200} fails its checksum, and is not repeated")
+                    continue
+                change = msgspec.json.decode(encoded, type=Change)
+                records.append(
+                    ChangeRecord(command_id, ChangePosition(epoch, count + 1), time_ms, bool(is_confirmed), change)
                 )
-                for epoch, count, encoded, command_id, time_ms, is_confirmed in rows
-            ]
+        if warnings is not None:
+            warnings += (f"{self.path} is damaged: {each}; check the settings" for each in problems)
+        return records
 
     def has_settings(self, epoch: int, change_count: int) -> bool:
-        """Return whether a copy has every change up to `change_count`, or a large one and the records after it do."""
-        query = """SELECT 1 FROM settings WHERE epoch = :epoch AND (change_number >= :count
+        """Return whether a copy ends at `change_count`, or a large one and the records after it do."""
+        query = """SELECT 1 FROM settings WHERE epoch = :epoch AND (change_number = :count
             OR length(content) > :size AND :count - change_number = (
                 SELECT count(DISTINCT change_count) FROM changes WHERE changes.epoch = :epoch AND time_ms IS NOT NULL
                 AND change_count >= settings.change_number AND change_count < :count))"""
@@ -158,22 +184,78 @@ class ChangeRecords(_RecordFile):
             return connection.execute(query, parameters).fetchone() is not None
 
     def save_settings(self, content: bytes) -> None:
-        """Keep the encoded settings instead of the earlier copies, except those that have a later change.
+        """Keep the encoded settings instead of the copies whose changes they include.
 
         Their receipts confirm the changes of interrupted commands.
         """
         settings = decode_settings(content, None, "the cluster's settings", skips_stores=True)
-        key = (*settings.version, *settings.last_change)
         with self._open_transaction() as connection:
-            condition = "(epoch, position) < (?, ?) AND (change_epoch, change_number) <= (?, ?)"
-            connection.execute(f"DELETE FROM settings WHERE {condition}", key)
-            connection.execute("INSERT OR IGNORE INTO settings VALUES (?, ?, ?, ?, ?)", [*key, content])
+            connection.execute("BEGIN IMMEDIATE")
+            for table, row_id, kept_content in connection.execute(_COPIES_QUERY).fetchall():
+                try:
+                    kept = decode_settings(kept_content, None, str(self.path), skips_stores=True)
+                except DamagedDataError:
+                    kept = settings
+                is_in_place = table == "settings" and kept.version.epoch == settings.version.epoch
+                if kept.version > settings.version and includes_history(kept, settings):
+                    continue  # A concurrent command has saved it.
+                if not includes_history(settings, kept):
+                    if not is_in_place or includes_history(kept, settings):
+                        continue
+                    connection.execute("INSERT INTO forked_settings VALUES (?)", [kept_content])
+                connection.execute(f"DELETE FROM {table} WHERE rowid = ?", [row_id])
+            row = [*settings.version, *settings.last_change, content]
+            connection.execute("INSERT OR IGNORE INTO settings VALUES (?, ?, ?, ?, ?)", row)
             for (command_id,) in connection.execute("SELECT command_id FROM changes WHERE NOT is_confirmed").fetchall():
                 if command_id in settings.change_receipts:
                     _confirm_change(connection, command_id, settings.change_receipts[command_id])
 
-    def list_settings(self, cluster_id: str) -> list[Settings]:
-        """Raises `DamagedDataError` if a copy fails its checksum."""
+    def list_settings(self, cluster_id: str, warnings: list[str] | None = None) -> list[Settings]:
+        """Omit the copies that fail their checksums, and describe them in `warnings`."""
+        copies = []
         with self._open_transaction() as connection:
-            rows = connection.execute("SELECT content FROM settings ORDER BY epoch")
-            return [decode_settings(content, cluster_id, str(self.path)) for (content,) in rows]
+            for _, _, content in connection.execute(_COPIES_QUERY):
+                try:
+                    copies.append(decode_settings(content, cluster_id, str(self.path)))
+                except DamagedDataError as error:
+                    if warnings is not None:
+                        warnings.append(f"only the recorded commands are used, not the copy of the settings: {error}")
+        return copies
+
+    def find_last_position(self) -> ChangePosition:
+        """Return the highest position that the cluster is known to have confirmed."""
+        query = """SELECT change_epoch, change_number FROM settings UNION ALL
+            SELECT epoch, change_count + 1 FROM changes WHERE is_confirmed AND time_ms IS NOT NULL
+            ORDER BY 1 DESC, 2 DESC LIMIT 1"""
+        with self._open_transaction() as connection:
+            return ChangePosition(*connection.execute(query).fetchone() or (0, 0))
+
+    def list_lost_changes(self, epoch: int) -> list[AuditEntry]:
+        """Return the changes that another copy has, and that of `epoch` lacks, oldest first."""
+        with self._open_transaction() as connection:
+            query = "SELECT (SELECT count(*) FROM settings) + (SELECT count(*) FROM forked_settings)"
+            if connection.execute(query).fetchone()[0] < 2:
+                return []
+            rows = connection.execute(_COPIES_QUERY).fetchall()
+        copies = [(table, decode_settings(each, None, str(self.path), skips_stores=True)) for table, _, each in rows]
+        own_trails = [each.audit_trail for table, each in copies if table == "settings" and each.version.epoch == epoch]
+        entries = {
+            entry.command_id: entry
+            for trail in own_trails
+            for _, copy in copies
+            for entry in list_missing_entries(
+                copy.audit_trail, trail, trail[0].key if len(trail) == MAX_ENTRY_COUNT else (0, 0)
+            )
+        }
+        return sorted(entries.values(), key=lambda entry: entry.time_ms)
+
+    def record_replica_count(self, replica_count: int) -> None:
+        if replica_count != self.read_replica_count():
+            with self._open_transaction() as connection:
+                connection.execute("DELETE FROM cluster")
+                connection.execute("INSERT INTO cluster VALUES (?)", [replica_count])
+
+    def read_replica_count(self) -> int:
+        """Return how many replicas last served together, or 0 if that is unknown."""
+        with self._open_transaction() as connection:
+            return int(connection.execute("SELECT coalesce(max(replica_count), 0) FROM cluster").fetchone()[0])

@@ -23,7 +23,6 @@ from fedbandit.coordinator.restore.settings_mirror import read_settings_file, wr
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.protocol.errors import FedbanditError, InputError
-from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.lifecycle import initialize_data_directory, read_log_offline
 from fedbandit.server.config import ReplicaConfig
@@ -140,14 +139,11 @@ def _start_epoch(
     except (FedbanditError, OSError) as error:
         warnings.append(f"this replica's copy of the settings is not used: {error}")
         is_copy_unread = isinstance(error, OSError)
-    try:
-        copies = [*changes.list_settings(cluster_id), *copies]
-    except DamagedDataError as error:
-        warnings.append(f"only the recorded commands are used, not the copy of the settings: {error}")
+    copies = [*changes.list_settings(cluster_id, warnings), *copies]
     identity = _get_data_directory(config).read_identity(cluster_id)
     sources = RestoreSources(
         settings=copies,
-        records=changes.list_changes(),
+        records=changes.list_changes(warnings),
         known_epoch=max(options.min_epoch - 1, 0 if identity is None else identity.epoch),
         applied_numbers=options.applied_numbers,
     )

@@ -114,6 +114,12 @@ class AdminSession:
             )
         return reply
 
+    def record_replica_count(self, replica_count: int) -> None:
+        """Call it while all replicas serve. A failure fails no command."""
+        if self.client.config.user is None:
+            with contextlib.suppress(FedbanditError, OSError):
+                self.changes.record_replica_count(replica_count)
+
     def record_settings(self, position: ChangePosition | None = None) -> None:
         """Copy the cluster's settings, with the changes made elsewhere, unless the records reach `position`.
 

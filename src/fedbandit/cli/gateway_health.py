@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import click
 
+from fedbandit.admin.health import has_expired
 from fedbandit.cli.output import print_table
 from fedbandit.coordinator.admin.formatting import format_minute
 from fedbandit.server.replica_status import GatewayLinks
@@ -13,6 +14,11 @@ def print_gateways(gateways: Sequence[GatewayLinks]) -> None:
     titles = ("gateway", "name", "state", "version", "workers", "held downloads", "certificate expires")
     print_table(titles, map(_format_gateway, gateways))
     for gateway in gateways:
+        if has_expired(gateway):
+            click.echo(
+                f"Warning: stores refuse the expired certificate of {gateway.name}. Run `fedbandit certificates "
+                f"renew`, copy gateways/{gateway.name}/ to its host, and restart it."
+            )
         if gateway.missing_replica_count:
             click.echo(
                 f"Warning: the gateway.toml of {gateway.name} lacks {gateway.missing_replica_count} of the replicas, "
@@ -27,7 +33,7 @@ def _format_gateway(gateway: GatewayLinks) -> list[object]:
     return [
         gateway.url,
         gateway.name,
-        "connected",
+        "expired" if has_expired(gateway) else "connected",
         gateway.version,
         *counts,
         format_minute(gateway.certificate_expiry_s),

@@ -89,6 +89,13 @@ def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str |
         click.echo(
             f"Skipped the recorded change {msgspec.json.encode(record.change).decode()[:200]}: {reason}", err=True
         )
+    if report.forks:
+        epoch, number = min(report.forks)
+        click.echo(
+            f"Warning: from change {number} on, epoch {epoch} had two histories. Both are merged, and where they set "
+            "the same value, the later change holds; see `fedbandit changes list`.",
+            err=True,
+        )
     if report.missing_change_count:
         click.echo(f"Warning: {report.missing_change_count:,} operator changes have no record here.", err=True)
     if overlap_count := sum(account.previous_token_hash is not None for account in state.accounts.values()):

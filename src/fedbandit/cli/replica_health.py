@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import click
 
-from fedbandit.admin.health import ReplicaReport, is_degraded
+from fedbandit.admin.health import ReplicaReport, count_unlisted_replicas, is_degraded
 from fedbandit.cli.output import print_table
 from fedbandit.coordinator.admin.formatting import format_minute
 
@@ -23,6 +23,11 @@ wait_option = click.option(
 def print_replicas(reports: Sequence[ReplicaReport]) -> None:
     titles = ("replica", "name", "state", "position", "version", "certificate expires", "detail")
     print_table(titles, map(_format_replica, reports))
+    if count := count_unlisted_replicas(reports):
+        click.echo(
+            f"Warning: replica_urls in this configuration does not reach {count} of the replicas, so they may be "
+            "down. List each one's own address, as the deployment directory does."
+        )
 
 
 def exit_if_degraded(reports: Sequence[ReplicaReport]) -> None:

@@ -10,6 +10,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import closing
+from pathlib import Path
 
 import msgspec
 
@@ -46,6 +47,15 @@ def prepare_founder(directory: DataDirectory, cluster_id: str) -> None:
                 staged.write_identity(Identity(cluster_id=cluster_id, epoch=LOG_EPOCH))
 
 
+def is_conversion_due(configuration: ReplicationConfiguration) -> bool:
+    """Return whether the replica has several members, and still its embedded log."""
+    directory = DataDirectory(Path(configuration.data_directory))
+    if configuration.is_embedded or not directory.sqlite_directory.exists():
+        return False
+    with directory.lock():  # It finishes an interrupted conversion.
+        return directory.sqlite_directory.exists()
+
+
 async def watch_members(
     configuration: ReplicationConfiguration, load_members: Callable[[], tuple[Member, ...]]
 ) -> None:
@@ -62,7 +72,7 @@ async def wait_for_founders(
     while True:
         try:
             if len(members := load_members()) > 1:
-                return await _check_founders(msgspec.structs.replace(configuration, members=members))
+                return await check_founders(msgspec.structs.replace(configuration, members=members))
         except (FedbanditError, OSError, ValueError) as error:
             if str(error) != last_reason:
                 logger.warning("%s cannot grow yet: %s", configuration.name, error)
@@ -94,7 +104,7 @@ async def convert_log(
     )
 
 
-async def _check_founders(configuration: ReplicationConfiguration) -> bool:
+async def check_founders(configuration: ReplicationConfiguration) -> bool:
     """Return whether another member has begun the log. If none has, raise unless all are ready to begin it."""
     await asyncio.to_thread(read_etcd_version, find_etcd(configuration.etcd_path))
     peers = [member for member in configuration.members if member.name != configuration.name]

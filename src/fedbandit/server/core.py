@@ -18,6 +18,7 @@ from fedbandit.server import ingress
 from fedbandit.server.config import ReplicaConfig, load_replica_config
 from fedbandit.server.core_link import GatewayPolicy
 from fedbandit.server.free_memory import share_heap_between_threads, trim_heap_periodically
+from fedbandit.server.growth_wait import wait_for_growth
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import HttpRequest, Respond, Response
 from fedbandit.server.https import wait_for_listener
@@ -81,9 +82,10 @@ async def _run_replica(
         return load_replica_config(config_path).replication.members
 
     config = load_replica_config(config_path)
+    await wait_for_listener(config.listener)
+    config = await wait_for_growth(config_path, config)
     workers.can_drain = not config.replication.is_embedded  # A single replica's stores have nowhere else to go.
     workers.set_gateway_port(config.gateway_port)
-    await wait_for_listener(config.listener)
     log_context = open_log(config.replication, load_members, load_witness and functools.partial(load_witness, config))
     async with log_context as log, asyncio.TaskGroup() as tasks:
         service = await asyncio.to_thread(create_service, config, log)

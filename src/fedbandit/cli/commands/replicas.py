@@ -68,7 +68,7 @@ def add_replicas(hosts: tuple[str, ...], port: int | None, session: AdminSession
 @deployment_session_option
 def cancel_growth(session: AdminSession) -> None:
     """Undo `add` for a single replica that has not grown yet, as after a wrong --host. Stop the new replicas first."""
-    path = membership.cancel_growth(DeploymentDirectory(session.config_path), session.client)
+    path = membership.cancel_growth(DeploymentDirectory(session.config_path), session)
     steps = [f"Copy {path} to its host, and restart the replica if it does not serve."]
     _print_steps([*steps, "Delete the new replicas' directories on their hosts.", *_list_address_steps(session)])
 

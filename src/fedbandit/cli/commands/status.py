@@ -9,6 +9,7 @@ import click
 from fedbandit.admin.client import RETRY_DELAY_S
 from fedbandit.admin.clocks import describe_lead, list_wrong_clocks
 from fedbandit.admin.health import ReplicaReport, combine_gateways, wait_for_replicas
+from fedbandit.admin.lost_changes import describe_lost_changes
 from fedbandit.admin.session import AdminSession
 from fedbandit.cli.admin_options import session_option
 from fedbandit.cli.gateway_health import print_gateways
@@ -77,7 +78,10 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
             "If that lasts, read the leader's log, and check the aggregator."
         )
     session.record_settings(ChangePosition(chain.epoch, chain.change_count))
+    if description := describe_lost_changes(session):
+        click.echo(f"Warning: {description}.")
     exit_if_degraded(reports)
+    session.record_replica_count(max(report.status.replica_count for report in reports if report.status))
     if chain.estimator_state == "failing":
         raise click.exceptions.Exit(DEGRADED_EXIT_CODE)
 

@@ -13,3 +13,7 @@ class ChangeRecord(NamedTuple):
     time_ms: int | None
     is_confirmed: bool
     change: Change
+
+    @property
+    def has_receipt(self) -> bool:
+        return self.is_confirmed and self.time_ms is not None

@@ -42,7 +42,7 @@ from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorSt
 from fedbandit.coordinator.users.records import merge_users
 from fedbandit.protocol.view import ViewVersion
 
-_SETTING_NAMES = (
+SETTING_NAMES = (
     "segment",
     "token_hash",
     "previous_token_hash",
@@ -56,7 +56,7 @@ _SETTING_NAMES = (
     "profile",
 )
 """The fields of an account that operator changes write. Resends rebuild the others."""
-get_store_settings = operator.attrgetter(*_SETTING_NAMES)
+get_store_settings = operator.attrgetter(*SETTING_NAMES)
 get_contact_times = operator.attrgetter("first_time_ms", "time_ms", "client_version")
 
 
@@ -295,7 +295,7 @@ def _plan_accounts(state: CoordinatorState, sources: Iterable[Account]) -> list[
         account, values = state.accounts.get(source.store_id), get_store_settings(source)
         if account is not None and get_store_settings(account) == values:
             continue
-        fields = dict(zip(_SETTING_NAMES, values, strict=True))
+        fields = dict(zip(SETTING_NAMES, values, strict=True))
         if account is None:
             account, store_count = Account(source.store_id, store_count, **fields), store_count + 1
         accounts.append(replace(account, **fields))

@@ -23,8 +23,8 @@ from fedbandit.protocol.store_profile import join_utc_offsets
 
 K = TypeVar("K")
 
-_CHAIN_ID = ""
-_STORE_FIELDS = {
+CHAIN_ID = ""
+STORE_FIELDS = {
     "segment": ("segment",),
     "period_limit": ("period_limit",),
     "renewal": ("renewal_ms", "period_offset", "period_origin_ms"),
@@ -33,8 +33,8 @@ _STORE_FIELDS = {
     "profile": ("profile",),
 }
 """The fields of each group. Each field of an offer is a group too. The names are stored in `Recovery.write_epochs`."""
-_GET_STORE_VALUES = {group: operator.attrgetter(*names) for group, names in _STORE_FIELDS.items()}
-_STORE_GROUPS = {*_STORE_FIELDS, "token", "rotation", "confirmation"}
+_GET_STORE_VALUES = {group: operator.attrgetter(*names) for group, names in STORE_FIELDS.items()}
+_STORE_GROUPS = {*STORE_FIELDS, "token", "rotation", "confirmation"}
 """The groups whose keys are store IDs."""
 
 _FORMAT_5_GROUPS = set(Offer.__struct_fields__) - FORMAT_1_OFFER_FIELDS
@@ -50,7 +50,7 @@ def record_writes(
     if state.recovery is None:
         return
     write_epochs = state.recovery.write_epochs
-    for group, ids in _list_writes(change, previous_catalogue):
+    for group, ids in list_writes(change, previous_catalogue):
         if state.log_format_version < 5 and group in _FORMAT_5_GROUPS:
             continue
         write_epochs.setdefault(group, {}).update(dict.fromkeys(ids, position.epoch))
@@ -87,7 +87,7 @@ def is_confirmed_as_new(state: CoordinatorState, store_id: str) -> bool:
 
 def select_admin_token(*copies: Settings) -> tuple[bytes, int]:
     """Return the newest `admin_token_hash` and its `admin_token_epoch`."""
-    newest = max(copies, key=lambda each: (each.admin_token_epoch, _get_position(each, _CHAIN_ID, "admin_token")))
+    newest = max(copies, key=lambda each: (each.admin_token_epoch, _get_position(each, CHAIN_ID, "admin_token")))
     return newest.admin_token_hash, newest.admin_token_epoch
 
 
@@ -104,7 +104,7 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
     copies = (late, current)
 
     def select_copy(group: str) -> Settings:
-        return copies[_find_newer_index(copies, _CHAIN_ID, group)]
+        return copies[_find_newer_index(copies, CHAIN_ID, group)]
 
     holdout, offers = select_copy("holdout"), tuple(_merge_offers(copies))
     holdout_ids = {account.store_id for account in holdout.accounts if account.is_holdout}
@@ -160,7 +160,7 @@ def _merge_offers(copies: _Copies) -> Iterator[Offer]:
             yield Offer(**fields, end_s=period[1]).limit_period(*period)  # It is paused if the period is empty.
         else:
             listing, other = copies if offer_id in offers[0] else copies[::-1]
-            retirement = max(_get_position(other, offer_id, "listing"), _get_position(other, _CHAIN_ID, "other_offers"))
+            retirement = max(_get_position(other, offer_id, "listing"), _get_position(other, CHAIN_ID, "other_offers"))
             if _get_position(listing, offer_id, "listing") > retirement:
                 pause = _get_position(other, offer_id, "is_paused")
                 is_recalled = pause > _get_position(listing, offer_id, "is_paused", "listing")
@@ -176,7 +176,7 @@ def merge_accounts(copies: _Copies) -> Iterator[Account]:
             for group, get_values in _GET_STORE_VALUES.items():
                 if get_values(pair[0]) != get_values(pair[1]):
                     source = pair[_find_newer_index(copies, store_id, group)]
-                    account = replace(account, **{name: getattr(source, name) for name in _STORE_FIELDS[group]})
+                    account = replace(account, **{name: getattr(source, name) for name in STORE_FIELDS[group]})
             yield account
         else:
             yield account
@@ -214,7 +214,7 @@ def _get_position(settings: Settings, key: str, *groups: str) -> tuple[int, int]
     return epoch, max(settings.get_contiguous_count(epoch), *repeated_numbers)
 
 
-def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple[str, Iterable[str]]]:
+def list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple[str, Iterable[str]]]:
     """Yield each group of fields with the IDs for which `change` writes it. `catalogue` is the one before `change`."""
     match change:
         case changes.UpsertOffers():
@@ -226,8 +226,8 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
                     yield name, [each for each in offer_ids if name != "is_paused" or each in paused_ids]
             yield "listing", [each for each in offer_ids if each not in listed_ids]
             if change.retires_others:
-                yield "other_offers", [_CHAIN_ID]
-                yield from _list_writes(changes.RetireOffers(tuple(sorted(listed_ids - set(offer_ids)))), catalogue)
+                yield "other_offers", [CHAIN_ID]
+                yield from list_writes(changes.RetireOffers(tuple(sorted(listed_ids - set(offer_ids)))), catalogue)
         case changes.UpdateOffers():
             yield "is_paused", () if change.is_paused is None else change.offer_ids
             yield "value", () if change.value is None else change.offer_ids
@@ -257,21 +257,21 @@ def _list_writes(change: changes.Change, catalogue: Catalogue) -> Iterator[tuple
         case changes.ConfirmNewStores():
             yield "confirmation", change.store_ids
         case changes.SetCampaign():
-            yield "campaign", [_CHAIN_ID]
+            yield "campaign", [CHAIN_ID]
         case changes.SetLevelLifts():
-            yield "level_lifts", [_CHAIN_ID]
+            yield "level_lifts", [CHAIN_ID]
         case changes.SetHoldout():
-            yield "holdout", [_CHAIN_ID]
+            yield "holdout", [CHAIN_ID]
         case changes.SetAdminToken():
-            yield "admin_token", [_CHAIN_ID]
+            yield "admin_token", [CHAIN_ID]
         case changes.SetAggregator():
-            yield "aggregator", [_CHAIN_ID]
+            yield "aggregator", [CHAIN_ID]
         case changes.SetGateway():
             yield "gateway", [change.name]
         case changes.SetStoreUrls():
-            yield "store_urls", [_CHAIN_ID]
+            yield "store_urls", [CHAIN_ID]
         case changes.SetDefaultBudget():
-            yield "default_budget", [_CHAIN_ID]
+            yield "default_budget", [CHAIN_ID]
         case changes.AddUser() | changes.RemoveUser():
             pass  # Each `UserRecord` has its own position.
         case changes.FinalizeUpgrade():

@@ -3,6 +3,7 @@
 Invariants:
 - The epoch is higher than every epoch that any of them names.
 - A recorded change is repeated only if the cluster confirmed it and no copy includes it, and then at its logged time.
+- A confirmed change of a forked history is merged, or reported as skipped.
 """
 
 import secrets
@@ -13,13 +14,14 @@ import msgspec
 from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.differences import REDACTED, Difference, Origin, build_entry, encode_entry
-from fedbandit.coordinator.audit.trail import add_entry
+from fedbandit.coordinator.audit.trail import AuditTrail, add_entry
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply_change, record_outcome, write_plan
 from fedbandit.coordinator.restore.change_record import ChangeRecord
-from fedbandit.coordinator.restore.epochs import merge_settings
-from fedbandit.coordinator.restore.late_settings import record_writes
+from fedbandit.coordinator.restore.epochs import capture_settings, merge_settings
+from fedbandit.coordinator.restore.forks import compute_write_times, find_fork, merge_fork
+from fedbandit.coordinator.restore.late_settings import list_writes, record_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
 from fedbandit.coordinator.state.genesis import start_epoch
@@ -48,6 +50,8 @@ class RestoreReport:
     recovered_change_count: int = 0
     missing_change_count: int = 0
     """Changes that preceded a repeated one, and of which nothing is known."""
+    forks: list[tuple[int, int]] = field(default_factory=list)
+    """The first position of each pair of histories that have numbered different changes alike."""
     skipped: list[tuple[ChangeRecord, str]] = field(default_factory=list)
     """Each with the reason."""
     revoked_store_ids: list[str] = field(default_factory=list)
@@ -67,12 +71,18 @@ def restore_state(
         known_epoch += secrets.randbelow(MAX_EPOCH_STEP)
     recovery = start_epoch(state, unix_time_s=max(unix_time_s, known_epoch + 1))
     corrections = _repeat_time_correction(state, sources)
+    forked_copies = []
     for settings in sources.settings:
-        merge_settings(state, recovery, settings)
+        if find_fork(settings.audit_trail, state.audit_trail):
+            forked_copies.append(settings)
+        else:
+            merge_settings(state, recovery, settings)
     last_change, change_counts = max(recovery.change_counts.items()), recovery.change_counts
     state.change_count, state.stripe_positions = last_change[1], {}  # No command was planned in this epoch yet.
     report.recovered_change_count = max(0, state.change_count - source_change_count)
-    for record in sorted(_select_applied_records(sources, last_change), key=lambda record: record.position):
+    records = _select_applied_records(sources, last_change)
+    records, forked_records = _separate_forked_records(state.audit_trail, records, forked_copies)
+    for record in sorted(records, key=lambda record: record.position):
         if record.command_id in state.change_outcomes:
             continue
         if record.position <= last_change:
@@ -84,6 +94,7 @@ def restore_state(
             _repeat_change(state, recovery, record, time_ms, report)
         else:
             report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
+    _merge_forks(state, recovery, forked_copies, forked_records, report)
     if admin_token_hash is not None:
         state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
     _record_restore(state, source_fields, unix_time_s, has_new_admin_token=admin_token_hash is not None)
@@ -93,6 +104,59 @@ def restore_state(
         if account.token_hash is None and (account.missing_count or account.store_id not in revoked_ids)
     ]
     return report
+
+
+def _separate_forked_records(
+    trail: AuditTrail, records: Sequence[ChangeRecord], forked_copies: Sequence[Settings]
+) -> tuple[list[ChangeRecord], list[ChangeRecord]]:
+    """Return the records that `trail` lacks, before and from the first position that two commands have had."""
+    command_ids = {entry.key: entry.command_id for entry in trail if entry.command_id}
+    known_ids = set(command_ids.values())
+    records = [record for record in records if record.command_id not in known_ids]
+    forks = [find_fork(copy.audit_trail, trail) or (0, 0) for copy in forked_copies]
+    for record in records:
+        if record.has_receipt and command_ids.setdefault(record.position, record.command_id or "") != record.command_id:
+            forks.append(record.position)
+    first_fork = min(forks, default=None)
+    groups: tuple[list[ChangeRecord], list[ChangeRecord]] = [], []
+    for record in records:
+        groups[record.has_receipt and first_fork is not None and record.position >= first_fork].append(record)
+    return groups
+
+
+def _merge_forks(
+    state: CoordinatorState,
+    recovery: Recovery,
+    copies: Sequence[Settings],
+    records: Sequence[ChangeRecord],
+    report: RestoreReport,
+) -> None:
+    """What the state lacks of them becomes changes of the new epoch. `records` are in the order of their commands."""
+    for copy in copies:
+        fork, change_count = find_fork(copy.audit_trail, state.audit_trail), state.change_count
+        merge_settings(state, recovery, copy if fork is None else merge_fork(copy, capture_settings(state), fork))
+        if fork is not None and state.change_count > change_count:
+            report.forks.append(fork)
+            report.recovered_change_count += state.change_count - change_count
+    known_ids = {entry.command_id for entry in state.audit_trail}
+    if not (records := [record for record in records if record.command_id not in known_ids]):
+        return
+    report.forks.append(fork := min(record.position for record in records))
+    write_times_ms = compute_write_times(state.audit_trail)
+    for record in records:
+        time_ms, change = record.time_ms or 0, record.change
+        writes = [(group, key) for group, keys in list_writes(change, state.catalogue) for key in keys]
+        writes += [("user", change.name)] if isinstance(change, changes.AddUser | changes.RemoveUser) else []
+        later_keys = {key for group, key in writes if write_times_ms.get((group, key), 0) > time_ms}
+        if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and later_keys < set(change.offer_ids):
+            offer_ids = tuple(each for each in change.offer_ids if each not in later_keys)
+            record = record._replace(change=replace(change, offer_ids=offer_ids))
+        elif later_keys:
+            reason = f"a rolled-back log lacked it, and has changed {min(later_keys) or 'that setting'} since"
+            report.skipped.append((record, reason))
+            continue
+        position = changes.ChangePosition(state.version.epoch, state.change_count + 1)
+        _apply_record(state, recovery, record, position, time_ms, report)
 
 
 def _record_restore(
@@ -152,33 +216,45 @@ def _repeat_time_correction(
 def _repeat_change(
     state: CoordinatorState, recovery: Recovery, record: ChangeRecord, time_ms: int, report: RestoreReport
 ) -> None:
-    (epoch, number), change, logged_time = record.position, record.change, state.logged_time
+    epoch, number = record.position
     report.missing_change_count += max(0, number - state.change_count - 1)
     if report.missing_change_count:
         recovery.contiguous_counts = {epoch: recovery.change_counts.get(epoch, 0)} | recovery.contiguous_counts
-    is_replaced_token = isinstance(change, SetAdminToken) and epoch < recovery.admin_token_epoch
+    _apply_record(state, recovery, record, record.position, time_ms, report)
+    recovery.change_counts = recovery.change_counts | {epoch: number}
+    if len(recovery.change_counts) == 1 and not report.missing_change_count:  # Otherwise an enrolment may be lost.
+        recovery.store_count = len(state.accounts)
+
+
+def _apply_record(
+    state: CoordinatorState,
+    recovery: Recovery,
+    record: ChangeRecord,
+    position: changes.ChangePosition,
+    time_ms: int,
+    report: RestoreReport,
+) -> None:
+    change, logged_time = record.change, state.logged_time
+    is_replaced_token = isinstance(change, SetAdminToken) and record.position.epoch < recovery.admin_token_epoch
     state.logged_time = LoggedTime(time_ms)
-    origin = Origin(record.position, record.command_id or "", ADMIN_TOKEN_NAME, "cli")  # A user's CLI keeps no records.
+    origin = Origin(position, record.command_id or "", ADMIN_TOKEN_NAME, "cli")  # A user's CLI keeps no records.
     if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and changes.is_recall(change):
-        record_writes(state, change, state.catalogue, record.position)  # A late copy can add the unknown offers.
+        record_writes(state, change, state.catalogue, position)  # A late copy can add the unknown offers.
     try:
         # A confirmation was true only of an earlier restore, and a correction of the time is repeated first.
         if not (is_replaced_token or isinstance(change, ConfirmNewStores | changes.SetTime)):
             previous_catalogue, known_change = state.catalogue, _omit_unknown_ids(state, change)
             summary = apply_change(state, known_change, record.command_id is not None, origin)
-            record_writes(state, known_change, previous_catalogue, record.position)
+            record_writes(state, known_change, previous_catalogue, position)
             report.recovered_change_count += 1
             if record.command_id is not None:
-                receipt = ChangeReceipt(epoch, number, state.time_ms, changes.compute_change_digest(change))
+                receipt = ChangeReceipt(*position, state.time_ms, changes.compute_change_digest(change))
                 record_outcome(state, record.command_id, summary, receipt)
     except InputError as error:
         report.skipped.append((record, str(error)))
     # A change that was not repeated has its parameters in the trail. One that was has its entry already.
     state.audit_trail = add_entry(state.audit_trail, build_entry(state, change, Plan(changes.ChangeSummary()), origin))
-    state.logged_time, state.change_count = logged_time, number
-    recovery.change_counts = recovery.change_counts | {epoch: number}
-    if len(recovery.change_counts) == 1 and not report.missing_change_count:  # Otherwise an enrolment may be lost.
-        recovery.store_count = len(state.accounts)
+    state.logged_time, state.change_count = logged_time, position.number
 
 
 def _omit_unknown_ids(state: CoordinatorState, change: changes.Change) -> changes.Change:

@@ -21,7 +21,7 @@ from fedbandit.coordinator.restore.epochs import capture_settings, get_contact_t
 from fedbandit.coordinator.restore.late_settings import select_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_file import decode_settings, encode_settings, encode_update
-from fedbandit.coordinator.restore.settings_report import needs_report, plan_report
+from fedbandit.coordinator.restore.settings_report import needs_report, plan_report, plan_time_correction
 from fedbandit.coordinator.state.commands import ReportMirroredChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
@@ -294,9 +294,15 @@ class SettingsMirror:
         while True:
             try:
                 await self._group_commit.confirm_state()
-                if settings is None or not needs_report(self._machine.state, name, settings):
+                if settings is None:
                     return
-                for command in plan_report(self._machine.state, name, replica_count, settings):
+                state = self._machine.state
+                if not needs_report(state, name, settings):
+                    # It follows the copy, which a change of this epoch would turn into a late one.
+                    if correction := plan_time_correction(state, settings, self._config.clock.get_time_s()):
+                        await self._group_commit.commit(correction)
+                    return
+                for command in plan_report(state, name, replica_count, settings):
                     await (asyncio.sleep(0) if command is None else self._group_commit.commit(command))
             except LogUnavailableError:
                 await asyncio.sleep(POLL_INTERVAL_S)

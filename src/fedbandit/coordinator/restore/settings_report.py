@@ -10,13 +10,16 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.trail import select_new_entries
+from fedbandit.coordinator.operator_changes.changes import SetTime
 from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings, merge_store
+from fedbandit.coordinator.restore.forks import find_fork, merge_fork
 from fedbandit.coordinator.restore.late_settings import select_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.commands import ReportLedgers, ReportSettings, ReportSettingsPart
+from fedbandit.coordinator.state.commands import ApplyChange, ReportLedgers, ReportSettings, ReportSettingsPart
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.time_correction import MAX_CLOCK_DIFFERENCE_S
 from fedbandit.protocol.catalogue import Catalogue
 
 STORES_PER_PART = 2_000
@@ -28,12 +31,25 @@ def needs_report(state: CoordinatorState, replica_name: str, settings: Settings)
     return state.recovery is not None and state.recovery.report_versions.get(replica_name) != settings.version
 
 
+def plan_time_correction(state: CoordinatorState, settings: Settings, clock_s: float) -> ApplyChange | None:
+    """Repeat a step back that only the copy has. The replicas' clocks repeat a step forward.
+
+    The step ends no earlier than the copy's own time, whatever this replica's `clock_s` is.
+    """
+    time_s, number = max(clock_s, settings.time_ms / 1000), settings.time_correction_number
+    if number <= state.logged_time.correction_number or state.time_ms / 1000 <= time_s + MAX_CLOCK_DIFFERENCE_S:
+        return None
+    return ApplyChange(f"time-correction-{number}", state.admin_token_hash, SetTime(time_s), keeps_period_start=True)
+
+
 def plan_report(
     state: CoordinatorState, replica_name: str, replica_count: int, settings: Settings
 ) -> Iterator[ReportLedgers | ReportSettingsPart | ReportSettings | None]:
     """Yield after each short step, with None if it needs no command. Repeat it while `needs_report` is true."""
     if (settings.results.until_ms or 0) <= state.results.inherited_ms:  # `merge_results` would ignore them.
         settings = replace(settings, results=Results())
+    if settings.version.epoch < state.version.epoch and (fork := find_fork(settings.audit_trail, state.audit_trail)):
+        settings = merge_fork(settings, capture_settings(state), fork)
     settings = replace(settings, audit_trail=select_new_entries(settings.audit_trail, state.audit_trail))
     report = ReportSettings(replica_name, replica_count, settings.omit_stores(), True, state.change_position)
     if state.recovery is None or settings.version.epoch > state.version.epoch:

@@ -1,0 +1,198 @@
+"""Merges two histories of one epoch. A log that was rolled back numbers its new changes like those that it has lost.
+
+Invariants:
+- Histories are compared by the command IDs in their audit trails, never by their counts.
+- Each field has the value of the history that changed it later. The changes that the state lacked become changes of
+  its present epoch, so the result is an ordinary copy of the settings that includes the state's.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fedbandit.coordinator.audit.differences import Difference
+from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail
+from fedbandit.coordinator.operator_changes.operator_commands import RETAINED_OUTCOME_COUNT
+from fedbandit.coordinator.restore.epochs import SETTING_NAMES, get_store_settings
+from fedbandit.coordinator.restore.late_settings import CHAIN_ID, STORE_FIELDS, combine_settings
+from fedbandit.coordinator.restore.settings import Settings
+from fedbandit.coordinator.state.accounts import Account
+from fedbandit.protocol.catalogue import Offer
+
+Field = tuple[str, str | None]
+"""A group of `late_settings` and an ID. None stands for the IDs that a long audit entry omits."""
+
+_OFFER_GROUPS = tuple(name for name in Offer.__struct_fields__ if name != "number")
+_STORE_FIELDS = STORE_FIELDS | {"token": ("token_hash", "previous_token_hash")}
+_GROUPS_BY_STORE_FIELD = {name: group for group, names in _STORE_FIELDS.items() for name in names}
+_GROUPS_BY_SETTING = {
+    "admin_token_hash": "admin_token",
+    "holdout_offer_ids": "holdout",
+    "holdout_design": "holdout",
+    "aggregator_keys": "aggregator",
+    "default_budget": "default_budget",
+    "store_urls": "store_urls",
+}
+_ROTATION_ACTIONS = ("rotate_store_tokens", "revoke_previous_tokens")
+_decode_differences = msgspec.json.Decoder(Difference).decode_lines
+
+
+def find_fork(trail: AuditTrail, other: AuditTrail) -> tuple[int, int] | None:
+    """Return the first position at which the two have different commands."""
+    command_ids = {entry.key: entry.command_id for entry in other if entry.command_id}
+    differing = (each for each in trail if each.command_id and command_ids.get(each.key) not in (None, each.command_id))
+    return next((entry.key for entry in differing), None)
+
+
+def list_missing_entries(trail: AuditTrail, other: AuditTrail, first_key: tuple[int, int]) -> list[AuditEntry]:
+    """Return the changes of `trail`, from `first_key` on, that `other` has at no position."""
+    known_ids = {"", *(entry.command_id for entry in other)}
+    return [entry for entry in trail if entry.key >= first_key and entry.command_id not in known_ids]
+
+
+def includes_history(settings: Settings, other: Settings) -> bool:
+    if (fork := find_fork(settings.audit_trail, other.audit_trail)) is None:
+        return settings.includes_changes(other)
+    return not list_missing_entries(other.audit_trail, settings.audit_trail, fork)
+
+
+def compute_write_times(entries: Iterable[AuditEntry]) -> dict[Field, int]:
+    """Return the logged time of the last of `entries` that wrote each field."""
+    times_ms: dict[Field, int] = {}
+    for entry in sorted(entries, key=lambda entry: entry.time_ms):
+        differences = _decode_differences(entry.head + entry.overflow)
+        fields = [field for difference in differences for field in _list_written_fields(entry.action, difference)]
+        if len(differences) < entry.difference_count:
+            fields += [(group, None) for group, _ in fields]
+        times_ms |= dict.fromkeys(fields, entry.time_ms)
+    return times_ms
+
+
+def merge_fork(copy: Settings, current: Settings, fork: tuple[int, int]) -> Settings:
+    """Return `copy` with the changes of both. `current` has all stores, and `fork` is the result of `find_fork`."""
+    entries = list_missing_entries(copy.audit_trail, current.audit_trail, fork)
+    own_entries = list_missing_entries(current.audit_trail, copy.audit_trail, fork)
+    epoch, count = current.version.epoch, current.last_change.number
+    fields = _select_newer_fields(copy, current, compute_write_times(entries), compute_write_times(own_entries))
+    new_writes: dict[str, dict[str, int]] = {}
+    for group, key in fields if entries else ():
+        new_writes.setdefault(group, {})[key] = epoch
+    combined = combine_settings(
+        replace(copy, change_counts={0: 0}, contiguous_counts={}, write_epochs=new_writes),
+        replace(current, change_counts={0: 1}, contiguous_counts={}, write_epochs={}),
+    )
+    entries = [replace(entry, epoch=epoch, number=number) for number, entry in enumerate(entries, count + 1)]
+    outcomes, receipts = current.change_outcomes.copy(), current.change_receipts.copy()
+    for entry in entries:
+        if receipt := copy.change_receipts.get(entry.command_id):
+            outcomes[entry.command_id] = copy.change_outcomes[entry.command_id]
+            receipts[entry.command_id] = replace(receipt, epoch=epoch, number=entry.number)
+    outcomes = dict(list(outcomes.items())[-RETAINED_OUTCOME_COUNT:])
+    token_source = copy if "admin_token" in new_writes else current
+    token_source = max(token_source, copy, current, key=lambda each: each.admin_token_epoch)
+    return replace(
+        combined,
+        change_counts=current.change_counts | ({epoch: count + len(entries)} if entries else {}),
+        contiguous_counts=current.contiguous_counts,
+        write_epochs={
+            group: current.write_epochs.get(group, {}) | new_writes.get(group, {})
+            for group in current.write_epochs | new_writes
+        },
+        change_outcomes=outcomes,
+        change_receipts={key: receipt for key, receipt in receipts.items() if key in outcomes},
+        audit_trail=tuple(entries),
+        admin_token_hash=token_source.admin_token_hash,
+        admin_token_epoch=token_source.admin_token_epoch,
+        store_count=current.store_count,
+        offer_ids=list(dict.fromkeys([*copy.offer_ids, *current.offer_ids])),
+        accounts=list(_restore_ledgers(combined.accounts, copy, current)),
+        users={
+            name: replace(record, position=(epoch, count + len(entries)))
+            for name, record in copy.users.items()
+            if name in new_writes.get("user", ())
+        },
+    )
+
+
+def _restore_ledgers(accounts: Iterable[Account], copy: Settings, current: Settings) -> Iterator[Account]:
+    """Yield the accounts with the ledgers of `copy`. Omit those that it lacks, unless their settings change."""
+    sources, own_accounts = ({each.store_id: each for each in side.accounts} for side in (copy, current))
+    for account in accounts:
+        if (source := sources.get(account.store_id)) is not None:
+            yield replace(source, **dict(zip(SETTING_NAMES, get_store_settings(account), strict=True)))
+        elif account != own_accounts[account.store_id]:
+            yield account
+
+
+def _select_newer_fields(
+    copy: Settings, current: Settings, times_ms: dict[Field, int], own_times_ms: dict[Field, int]
+) -> Iterator[tuple[str, str]]:
+    """Yield the fields for which `copy` has the later value. A rotation does not apply to a revoked store."""
+    revoked_ids = {each.store_id for side in (copy, current) for each in side.accounts if each.token_hash is None}
+    for group, key in _list_differing_fields(copy, current):
+        groups = [group, "rotation"] if group == "token" and key not in revoked_ids else [group]
+        time_ms, own_time_ms = (
+            [max(side.get((name, each), -1) for name in groups) for each in (key, None)]
+            for side in (times_ms, own_times_ms)
+        )
+        if time_ms > own_time_ms:
+            yield group, key
+
+
+def _list_differing_fields(copy: Settings, current: Settings) -> Iterator[tuple[str, str]]:
+    """The groups with few IDs are not compared."""
+    offers, own_offers = ({offer.offer_id: offer for offer in side.catalogue.offers} for side in (copy, current))
+    yield from (("listing", offer_id) for offer_id in sorted(offers.keys() ^ own_offers.keys()))
+    accounts, own_accounts = ({each.store_id: each for each in side.accounts} for side in (copy, current))
+    yield from _compare_fields(offers, own_offers, [(name, (name,)) for name in _OFFER_GROUPS])
+    yield from _compare_fields(accounts, own_accounts, list(_STORE_FIELDS.items()))
+    yield from (("gateway", name) for name in copy.gateways | current.gateways)
+    yield from (("user", name) for name in copy.users)
+    yield from ((group, CHAIN_ID) for group in sorted({"campaign", "level_lifts", *_GROUPS_BY_SETTING.values()}))
+
+
+def _compare_fields(
+    items: Mapping[str, object], others: Mapping[str, object], groups: Sequence[tuple[str, Sequence[str]]]
+) -> Iterator[tuple[str, str]]:
+    for key, item in items.items():
+        if (other := others.get(key, item)) != item:
+            yield from (
+                (group, key)
+                for group, names in groups
+                if any(getattr(item, name) != getattr(other, name) for name in names)
+            )
+
+
+def _list_written_fields(action: str, difference: Difference) -> Iterator[Field]:
+    """A `request` had no effect in its own history, but states a value that the other one may have changed."""
+    key, names = difference.id, {**(difference.old or {}), **(difference.new or {})}
+    match difference.kind:
+        case "offer":
+            is_edit = difference.old is not None and difference.new is not None
+            yield from ((name, key) for name in (names if is_edit else ("listing", *_OFFER_GROUPS)))
+        case "store":
+            for name in names if difference.old is not None else _GROUPS_BY_STORE_FIELD:
+                if name == "is_holdout":
+                    yield "holdout", CHAIN_ID
+                elif group := _GROUPS_BY_STORE_FIELD.get(name):
+                    yield "rotation" if action in _ROTATION_ACTIONS else group, key
+        case "campaign":
+            yield from (
+                ("level_lifts" if name == "level_lifts" else "campaign", CHAIN_ID)
+                for name in names
+                if name != "utc_offsets_s"
+            )
+        case "setting" if key in _GROUPS_BY_SETTING:
+            yield _GROUPS_BY_SETTING[key], CHAIN_ID
+        case "gateway" | "user":
+            yield difference.kind, key
+        case "request" if action == "update_offers":
+            groups = [name for name in ("is_paused", "value") if names.get(name) is not None]
+            yield from ((group, offer_id) for group in groups for offer_id in names["offer_ids"])
+        case "request" if action == "retire_offers":
+            yield from (("listing", offer_id) for offer_id in names["offer_ids"])
+        case "request" if action in ("set_store_token", "set_excluded"):
+            yield "token" if action == "set_store_token" else "exclusion", names["store_id"]
+        case "request" if action in ("remove_user", "set_gateway"):
+            yield "user" if action == "remove_user" else "gateway", names["name"]
