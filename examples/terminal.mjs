@@ -1,7 +1,7 @@
 // A checkout terminal for Node.js 18 or later: node examples/terminal.mjs [AGENT_URL [STATE_PATH [BLOCKLIST_PATH]]]
 // It needs FEDBANDIT_AGENT_TOKEN if the agent has a token. docs/agent.md describes the rules that it follows.
 // The agent must be at least as new as this file.
-import { randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 import fs from "node:fs";
 import http from "node:http";
 import https from "node:https";
@@ -19,18 +19,28 @@ const READ_RETRY_DELAYS_MS = [50, 250];
 const CLOSE_TIMEOUT_S = 8;
 const MIN_BATCH_REPORT_COUNT = 16;
 const MAX_BATCH_REPORT_COUNT = 1000;
+const MAX_QUEUED_REPORT_COUNT = 200_000;
+const DROPPED_BATCH_COUNT = 100; // Each removal moves the whole queue.
+const MAX_BLOCKLIST_BYTES = 2 ** 20;
+const MIN_APPENDED_STATE_BYTES = 4096; // A smaller state is rewritten, which takes one page too.
 const MAX_MATCH_LEVEL = 7;
 const MAX_LEVELS_BYTES = 900_000; // The agent refuses a body above 1 MiB.
 const OFFER_ID_PATTERN = /^\P{Surrogate}{1,64}$/u;
 const WALL_CLOCK_TOLERANCE_S = 5;
-const DECISION_ID_PATTERN = /^\P{Surrogate}{1,128}$/u; // The agent refuses a whole batch for one other ID.
+const SENT_KEY_PATTERN = /^\P{Surrogate}{1,10000}$/u; // Any other key is sent as its digest.
+const SENT_ID_PATTERN = /^\P{Surrogate}{1,128}$/u; // The agent refuses a whole batch for one other ID.
+const DECISION_ID_PATTERN = /^t?[0-9a-f]{16,20}-[0-9]+((\.[0-7])?:[^\n]+)?$/;
+const CODE_ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
 export class Terminal {
   isConnected = false;
+  droppedReportCount = 0;
   #options;
   #terminalId = drawHex(12);
   #ranking = { offers: [], view_version: null, requestedS: 0 };
   #savedVersion; // Undefined while a restart would find no ranking.
+  #file; // What the state file holds. Undefined if the next save must rewrite it.
+  #addedReportCount = 0;
   #lastSave = Promise.resolve();
   #queuedSave;
   #rankingSave; // Resolves once the latest revision is saved, or after `timeoutMs`.
@@ -44,25 +54,30 @@ export class Terminal {
   #offlinePrefix;
   #isBlocked; // Undefined until a read of the blocklist has completed, and while one hangs.
   #blocklistRead;
+  #blocklistPath;
+  #hadBlocklist = false;
 
   constructor({ url = "http://127.0.0.1:8750", statePath, blocklistPath, timeoutMs = DECISION_TIMEOUT_MS } = {}) {
     this.#options = { url, statePath, blocklistPath, timeoutMs };
     if (!statePath) return;
     try {
-      const { terminalId, ranking, measuredAgeS, unixTimeS, reports } = JSON.parse(readFileWithRetries(statePath));
+      const { terminalId, ranking, measuredAgeS, unixTimeS, reports } = parseState(readFileWithRetries(statePath));
       [this.#terminalId, this.#queuedReports, this.#savedVersion] = [terminalId, reports, ranking.view_version];
       this.#ranking = { ...ranking, requestedS: uptime() - measuredAgeS, restoredUnixTimeS: unixTimeS };
     } catch (error) {
       if (isMissing(error)) return;
-      console.error(`cannot read ${statePath}, so nothing is saved; move it away and restart: ${error.message}`);
+      logError(`cannot read ${statePath}, so nothing is saved; move it away and restart: ${error.message}`);
       this.#options.statePath = undefined;
     }
   }
 
   // `matchLevels` is an object or a Map from offer IDs to levels from 0 to 7.
   async selectOffer(customerKey, matchLevels) {
-    if (customerKey != null && !(typeof customerKey === "string" && /^\P{Surrogate}+$/u.test(customerKey))) {
+    if (customerKey != null && !(typeof customerKey === "string" && customerKey)) {
       throw new TypeError("customerKey must be a non-empty string, null or undefined");
+    }
+    if (customerKey != null && !SENT_KEY_PATTERN.test(customerKey)) {
+      customerKey = `sha256:${createHash("sha256").update(customerKey, "utf16le").digest("hex")}`;
     }
     const levels = checkMatchLevels(matchLevels);
     let decision = this.isConnected && (await this.#requestDecision(customerKey, levels));
@@ -79,9 +94,10 @@ export class Terminal {
   recordOutcome(decisionId, redeemed) {
     if (decisionId !== null && typeof decisionId !== "string") throw new TypeError("decisionId must be a string or null");
     if (typeof redeemed !== "boolean") throw new TypeError("redeemed must be true or false");
-    if (decisionId === null || !DECISION_ID_PATTERN.test(decisionId)) return false;
-    this.#queuedReports.push({ decision_id: decisionId, redeemed, time_s: this.#estimateTimeS() });
-    return true;
+    const text = decisionId?.trim() ?? "";
+    const decision_id = DECISION_ID_PATTERN.test(text) ? SENT_ID_PATTERN.test(text) && text : parseCouponCode(text);
+    if (decision_id) this.#queueReport({ decision_id, redeemed, time_s: this.#estimateTimeS() });
+    return Boolean(decision_id);
   }
 
   // Call it every second, also while `synchronizeAgent` waits. It resolves to whether the state is on disk. Calls
@@ -98,10 +114,10 @@ export class Terminal {
   async synchronizeAgent() {
     this.#startDelivery();
     try {
-      await this.#refreshRanking(BACKGROUND_TIMEOUT_MS, { "terminal-id": this.#terminalId });
+      await this.#refreshRanking(BACKGROUND_TIMEOUT_MS, this.#getIdHeader());
       this.isConnected = true;
     } catch (error) {
-      console.error(`the agent is unavailable: ${error.message}`);
+      logError(`the agent is unavailable: ${error.message}`);
       this.isConnected = false;
     }
     const [isFirstRead, { startWait }] = [!this.#blocklistRead, this.#reloadBlocklist()];
@@ -110,9 +126,9 @@ export class Terminal {
 
   // Call it after the last `synchronizeAgent` has returned. Throws unless this terminal or the agent saved every report.
   async close() {
-    const [endS, headers] = [uptime() + CLOSE_TIMEOUT_S, { "terminal-id": this.#terminalId }];
+    const [endS, headers] = [uptime() + CLOSE_TIMEOUT_S, this.#getIdHeader()];
     const departure = this.#callAgent("/v2/departures", {}, BACKGROUND_TIMEOUT_MS, headers).catch((error) => {
-      console.error(`cannot send the departure: ${error.message}`);
+      logError(`cannot send the departure: ${error.message}`);
     });
     const isKept = async () => (await this.saveState()) || this.#hasAgentWrittenAll();
     await this.#runningDelivery;
@@ -120,25 +136,59 @@ export class Terminal {
       await sleep(100);
     }
     await departure;
+    await fs.promises.stat(this.#options.statePath).catch(() => (this.#file = undefined)); // It may have been deleted.
     if (await isKept()) return;
     throw new Error("reports are lost, because neither this terminal nor the agent has saved them");
   }
 
+  // The agent does not wait for the return of an ID of 24 hex digits.
+  #getIdHeader() {
+    return { "terminal-id": `${this.#options.statePath ? "saved-" : ""}${this.#terminalId}` };
+  }
+
+  // The retained reports are always the newest ones, so a change needs only the added reports and their total number.
   async #writeState() {
     const { statePath } = this.#options;
     if (!statePath) return false;
-    const [ranking, measuredAgeS] = [this.#ranking, uptime() - this.#ranking.requestedS];
+    const [ranking, measuredAgeS, file] = [this.#ranking, uptime() - this.#ranking.requestedS, this.#file];
     const unixTimeS = ranking.restoredUnixTimeS ?? Date.now() / 1000 - measuredAgeS;
     const reports = [...this.#deliveries.flatMap((each) => each.reports), ...this.#queuedReports];
-    const state = { terminalId: this.#terminalId, ranking, measuredAgeS, unixTimeS, reports };
+    const next = { ...file, addedCount: this.#addedReportCount, reportCount: reports.length };
+    const [limits, intervalS] = [describeLimits(ranking), Math.max(60, ranking.offers.length / 2)];
+    const isRankingDue = limits !== file?.limits || uptime() > file.rankingSavedS + intervalS;
+    if (!isRankingDue && next.addedCount === file.addedCount && next.reportCount === file.reportCount) return true;
+    const isRewrite = !file || file.stateBytes < MIN_APPENDED_STATE_BYTES || file.fileBytes > 4 * file.stateBytes;
+    const state = isRewrite || isRankingDue ? { ranking, measuredAgeS, unixTimeS } : {};
+    if (state.ranking) Object.assign(next, { limits, rankingSavedS: uptime(), payloadsTag: ranking.payloads_tag });
+    this.#file = undefined;
     try {
-      await writeAtomically(statePath, JSON.stringify(state));
+      if (isRewrite) {
+        const text = `${JSON.stringify({ terminalId: this.#terminalId, ...state, reports })}\n`;
+        await writeAtomically(statePath, text);
+        next.stateBytes = next.fileBytes = text.length;
+      } else {
+        if (state.ranking && ranking.payloads_tag === file.payloadsTag) state.ranking = { ...ranking, payloads: undefined };
+        const added = reports.slice(Math.max(0, reports.length - (next.addedCount - file.addedCount)));
+        const text = `${JSON.stringify({ ...state, reports: added, reportCount: reports.length })}\n`;
+        await syncFile(statePath, fs.constants.O_WRONLY | fs.constants.O_APPEND, text);
+        next.fileBytes += text.length;
+      }
     } catch (error) {
-      console.error(`cannot write ${statePath}: ${error.message}`);
+      logError(`cannot write ${statePath}: ${error.message}`);
       return false;
     }
-    this.#savedVersion = ranking.view_version;
+    [this.#file, this.#savedVersion] = [next, ranking.view_version];
     return true;
+  }
+
+  // A full queue drops its oldest reports: first a batch that the agent has taken, and then a batch of unsent ones.
+  #queueReport(report) {
+    this.#queuedReports.push(report);
+    this.#addedReportCount++;
+    const count = this.#deliveries.reduce((sum, each) => sum + each.reports.length, this.#queuedReports.length);
+    if (count <= MAX_QUEUED_REPORT_COUNT || this.#deliveries.shift()) return;
+    this.droppedReportCount += this.#queuedReports.splice(0, DROPPED_BATCH_COUNT).length;
+    logError("the full queue has dropped its oldest reports");
   }
 
   async #requestDecision(customerKey, levels) {
@@ -153,7 +203,7 @@ export class Terminal {
       this.#idleStreams.push(stream);
       return decision;
     } catch {
-      this.#queuedReports.push({ decision_id: checkoutId }); // The agent may decide it all the same.
+      this.#queueReport({ decision_id: checkoutId }); // The agent may decide it all the same.
       this.isConnected = false;
       return null;
     }
@@ -189,7 +239,7 @@ export class Terminal {
     const decision_id = `${this.#offlinePrefix}-${index}${levels ? `.${getLevel(offer)}` : ""}:${offer.offer_id}`;
     const coupon_code = formatOfflineCouponCode(this.#offlinePrefix.slice(1), index);
     const payload = Object.hasOwn(payloads, offer.offer_id) ? payloads[offer.offer_id] : null;
-    this.#queuedReports.push({ decision_id, time_s: this.#estimateTimeS() });
+    this.#queueReport({ decision_id, time_s: this.#estimateTimeS() });
     return { decision_id, offer_id: offer.offer_id, coupon_code, payload, ...common };
   }
 
@@ -213,19 +263,20 @@ export class Terminal {
     const { catalogue_version, offers, ...reply } = await this.#callAgent("/v2/allowed-offers", message, timeoutMs);
     ranking.blockedIds = reply.blocked_offer_ids;
     if (isOlder(catalogue_version, getCatalogueVersion(ranking))) return;
-    const addAge = (offer) => (offer.ends_in_s === null ? offer : { ...offer, ends_in_s: offer.ends_in_s + ageS });
-    ranking.allowed = { catalogue_version, offers: offers.map(addAge) };
+    ranking.allowed = { catalogue_version, offers: shiftEnds(offers, ageS) };
   }
 
   // Starts a read unless one is running. Both waits end with that read, or after their timeouts.
   #reloadBlocklist() {
     if (this.#blocklistRead?.isRunning) return this.#blocklistRead;
     const timer = setTimeout(() => {
-      console.error("the read of the blocklist does not return, so every offer is withheld");
+      logError("the read of the blocklist does not return, so every offer is withheld");
       this.#isBlocked = undefined;
     }, BLOCKLIST_TIMEOUT_MS);
     const completion = (async () => {
-      this.#isBlocked = await readBlocklist(this.#options.blocklistPath ?? (await this.#findAgentBlocklist()));
+      this.#blocklistPath ??= this.#options.blocklistPath ?? (await this.#findAgentBlocklist());
+      const isBlocked = await readBlocklist(this.#blocklistPath, this.#hadBlocklist);
+      [this.#isBlocked, this.#hadBlocklist] = [isBlocked ?? (() => false), isBlocked !== undefined];
       this.#blocklistRead.isRunning = false;
       clearTimeout(timer);
     })();
@@ -242,8 +293,8 @@ export class Terminal {
   }
 
   async #refreshRanking(timeoutMs, extraHeaders) {
-    const { payloads, payloads_tag = "" } = this.#ranking;
-    const headers = { ...extraHeaders, "payloads-tag": payloads_tag };
+    const known = this.#ranking;
+    const headers = { ...extraHeaders, "payloads-tag": known.payloads_tag ?? "", "ranking-tag": known.ranking_tag ?? "" };
     const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
     const knownCatalogueVersion = getCatalogueVersion(this.#ranking);
     const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers), this.#ranking];
@@ -254,8 +305,10 @@ export class Terminal {
     const [[instanceId, number], previousRevision] = [reply.offers_revision, previous.offers_revision];
     const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
     if (isOvertaken || isOlder(reply.view_version, previous.view_version)) return;
-    const offers = [...reply.offers, ...reply.substitute_offers];
-    this.#ranking = { ...reply, offers, payloads: reply.payloads ?? payloads, requestedS };
+    const [offers, level_ranks] = reply.is_unchanged
+      ? [shiftEnds(known.offers, known.time_s - reply.time_s), known.level_ranks]
+      : [[...reply.offers, ...reply.substitute_offers], reply.level_ranks];
+    this.#ranking = { ...reply, offers, level_ranks, payloads: reply.payloads ?? known.payloads, requestedS };
     if (describeRevision(reply) === describeRevision(previous)) return;
     this.#rankingSave = Promise.race([this.saveState(), sleep(this.#options.timeoutMs, false, { ref: false })]);
   }
@@ -272,7 +325,7 @@ export class Terminal {
       while (this.#queuedReports.length && uptime() < endS) await this.#sendBatch();
       return true;
     } catch (error) {
-      console.error(`cannot deliver reports: ${error.message}`);
+      logError(`cannot deliver reports: ${error.message}`);
       this.#batchReportCount = MIN_BATCH_REPORT_COUNT;
       return false;
     }
@@ -280,16 +333,19 @@ export class Terminal {
 
   async #sendBatch() {
     const [reports, startS] = [this.#queuedReports.slice(0, this.#batchReportCount), uptime()];
+    const droppedCount = this.droppedReportCount;
     const progress = await this.#postReports(reports);
-    this.#deliveries.push({ reports: this.#queuedReports.splice(0, reports.length), progress });
+    const keptCount = Math.max(0, reports.length - (this.droppedReportCount - droppedCount));
+    this.#deliveries.push({ reports: this.#queuedReports.splice(0, keptCount), progress });
     const count = uptime() - startS > 1 ? reports.length >> 1 : 2 * reports.length;
     this.#batchReportCount = Math.min(MAX_BATCH_REPORT_COUNT, Math.max(MIN_BATCH_REPORT_COUNT, count));
   }
 
   #confirmDeliveries({ instance_id, synced_count }) {
-    const isLost = ({ progress }) => progress.instance_id !== instance_id;
-    this.#queuedReports = [...this.#deliveries.filter(isLost).flatMap((each) => each.reports), ...this.#queuedReports];
-    this.#deliveries = this.#deliveries.filter((each) => !isLost(each) && synced_count <= each.progress.started_count);
+    if (this.#deliveries.some(({ progress }) => progress.instance_id !== instance_id)) {
+      this.#queuedReports = [...this.#deliveries.splice(0).flatMap((each) => each.reports), ...this.#queuedReports];
+    }
+    this.#deliveries = this.#deliveries.filter((each) => synced_count <= each.progress.started_count);
   }
 
   #hasAgentWrittenAll() {
@@ -348,12 +404,23 @@ function drawHex(byteCount) {
 function formatOfflineCouponCode(prefix, index) {
   const number = (BigInt(`0x${prefix}`) << 15n) | BigInt(0x4000 | index);
   const digits = [...number.toString(32).padStart(19, "0")].map((each) => parseInt(each, 32));
+  return [...digits, computeCheckDigit(digits)].map((each) => CODE_ALPHABET[each]).join("");
+}
+
+function computeCheckDigit(digits) {
   let checkDigit = 0;
   for (const digit of digits) {
     checkDigit = (checkDigit ^ digit) << 1;
     if (checkDigit & 32) checkDigit ^= 0b100101;
   }
-  return [...digits, checkDigit].map((each) => "0123456789ABCDEFGHJKMNPQRSTVWXYZ"[each]).join("");
+  return checkDigit;
+}
+
+// Ignores case, hyphens and white space, and reads O as 0, and I and L as 1. Returns false for a mistyped code.
+function parseCouponCode(text) {
+  const code = text.replace(/[-\s]/g, "").toUpperCase().replace(/O/g, "0").replace(/[IL]/g, "1");
+  const digits = [...code.slice(0, 21)].map((each) => CODE_ALPHABET.indexOf(each));
+  return digits.length === 20 && !digits.includes(-1) && digits.pop() === computeCheckDigit(digits) && code;
 }
 
 function getCatalogueVersion({ allowed, view_version, recall_version = null }) {
@@ -362,6 +429,40 @@ function getCatalogueVersion({ allowed, view_version, recall_version = null }) {
 
 function isOlder(version, other) {
   return other !== null && (version === null || (version[0] - other[0] || version[1] - other[1]) < 0);
+}
+
+function shiftEnds(offers, durationS) {
+  return offers.map((each) => (each.ends_in_s === null ? each : { ...each, ends_in_s: each.ends_in_s + durationS }));
+}
+
+// What must be saved at once. The order and the durations change at every refresh.
+function describeLimits(ranking) {
+  const { store_tag, is_local, recall_version, payloads_tag, blockedIds, allowed } = ranking;
+  const allowedIds = allowed?.offers.map((each) => each.offer_id).sort();
+  const limits = [recall_version, blockedIds?.slice().sort(), allowed?.catalogue_version, allowedIds];
+  return JSON.stringify([describeRevision(ranking), store_tag, is_local, payloads_tag, ...limits]);
+}
+
+// The first line is a whole state, and each other one has changes. A power cut can leave the last one incomplete.
+function parseState(text) {
+  const [first, ...changes] = text.split("\n");
+  const state = JSON.parse(first);
+  for (const line of changes.slice(0, -1)) {
+    const { ranking = state.ranking, reports, ...fields } = JSON.parse(line);
+    Object.assign(state, fields, { ranking: { payloads: state.ranking.payloads, ...ranking } });
+    for (const report of reports) state.reports.push(report);
+  }
+  return { ...state, reports: state.reports.slice(state.reports.length - (state.reportCount ?? state.reports.length)) };
+}
+
+// `console.error` blocks while a pipe is full. A message is skipped during a write, and if it was logged within a minute.
+const errorLog = { isWriting: false, messages: new Set(), endS: 0 };
+function logError(message) {
+  if (uptime() > errorLog.endS) [errorLog.messages, errorLog.endS] = [new Set(), uptime() + 60];
+  if (errorLog.isWriting || errorLog.messages.has(message)) return;
+  errorLog.messages.add(message);
+  errorLog.isWriting = true;
+  fs.write(2, `${message}\n`, () => (errorLog.isWriting = false));
 }
 
 function describeRevision({ view_version, offers_revision }) {
@@ -394,25 +495,36 @@ function readFileWithRetries(path) {
   return fs.readFileSync(path, "utf8");
 }
 
-// Returns a predicate on offer IDs. A file that is unreadable or not UTF-8 blocks every offer.
-async function readBlocklist(path) {
+// Throws if the nearest existing directory above `path` is a symbolic link whose target is missing.
+async function checkParentLinks(path) {
+  if (await fs.promises.lstat(dirname(path)).then(() => false, isMissing)) return checkParentLinks(dirname(path));
+  await fs.promises.stat(dirname(path));
+}
+
+// Returns a predicate on offer IDs, or undefined without a file. One that is unreadable or not UTF-8 blocks every offer.
+async function readBlocklist(path, hadFile) {
   try {
-    if (!path || (await fs.promises.lstat(path).then(() => false, isMissing))) return () => false;
-    if (!(await fs.promises.stat(path)).isFile()) throw new Error("it is not a regular file");
+    if (!path || (await fs.promises.lstat(path).then(() => false, isMissing))) {
+      return hadFile ? await checkParentLinks(path) : undefined;
+    }
+    const status = await fs.promises.stat(path);
+    if (!status.isFile() || status.size > MAX_BLOCKLIST_BYTES) {
+      throw new Error(`it is not a regular file of at most ${MAX_BLOCKLIST_BYTES} bytes`);
+    }
     const text = new TextDecoder("utf-8", { fatal: true }).decode(await fs.promises.readFile(path));
     if (/[\0-\x08\x0e-\x1f]/.test(text)) throw new Error("it is not UTF-8");
     const normalizeId = (line) => line.replace(/\p{Cf}/gu, "").normalize().trim();
     const offerIds = new Set(text.split(/[\n\v\f\r\x85\u2028\u2029\uFEFF]/).map(normalizeId));
     return (offerId) => offerIds.has(normalizeId(offerId));
   } catch (error) {
-    console.error(`cannot read the blocklist ${path}, so every offer is withheld: ${error.message}`);
+    logError(`cannot read the blocklist ${path}, so every offer is withheld: ${error.message}`);
     return () => true;
   }
 }
 
-async function syncFile(path, flags) {
+async function syncFile(path, flags, text = "") {
   const file = await fs.promises.open(path, flags);
-  await file.sync().finally(() => file.close());
+  await file.writeFile(text).then(() => file.sync()).finally(() => file.close());
 }
 
 async function writeAtomically(path, text) {

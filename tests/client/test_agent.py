@@ -1,5 +1,6 @@
 """`fedbandit agent` as a real process, with a coordinator that never answers."""
 
+import errno
 import fcntl
 import http.client
 import json
@@ -12,6 +13,7 @@ import subprocess
 import sys
 from contextlib import ExitStack, closing
 from pathlib import Path
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import msgspec
@@ -23,7 +25,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from fedbandit import TerminalClient
 from fedbandit.cli.main import main
 from fedbandit.client.agent.connection_table import MAX_CONNECTION_COUNT
-from fedbandit.client.agent.server import AgentServer
+from fedbandit.client.agent.server import AgentServer, load_token
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import read_kept_outcomes
 from fedbandit.protocol.errors import ConfigurationError
@@ -139,6 +141,38 @@ def test_bad_request_changes_nothing(agent, path, body, headers, expected_status
     assert status == expected_status
     assert expected_error in reply["error"]
     assert agent.call_api("/v2/status")[1]["decision_count"] == decision_count
+
+
+@pytest.mark.parametrize(
+    "request_text",
+    [
+        "POST /v2/decisions HTTP/1.1|Authorization: bearer  TOKEN|Content-Length: 2 \t||{}",
+        "POST /v2/decisions?lane=2 HTTP/1.1|Authorization:BEARER TOKEN |Content-Length: 2||{}",
+        "POST http://localhost:8750/v2/decisions HTTP/1.1|Authorization: Bearer TOKEN|Content-Length: 2||{}",
+        "POST /v2/decisions HTTP/1.1|Authorization: Bearer TOKEN|Transfer-Encoding: Chunked ||2;a=b|{}|0|Sum: 1||",
+    ],
+)
+def test_valid_forms_of_a_request_are_accepted(store, request_text):
+    with AgentServer(store.client, "127.0.0.1", 0, token := "0123456789abcdef", None) as server:
+        for sent_token, expected in [(token, b"200"), (token.upper(), b"401")]:
+            with socket.create_connection(server.server_address, PROCESS_TIMEOUT_S) as connection:
+                connection.sendall(request_text.replace("|", "\r\n").replace("TOKEN", sent_token).encode())
+                server.handle_request()
+                assert connection.recv(4_096).split()[1] == expected
+
+
+def test_io_error_does_not_replace_the_token(tmp_path, monkeypatch):
+    """`Path.exists` has the behaviour of Python 3.14."""
+    token = load_token(path := tmp_path / "token")
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="Input/output"):
+        patch.setattr(Path, "exists", lambda _: False)
+        patch.setattr(Path, "stat", Mock(side_effect=OSError(errno.EIO, os.strerror(errno.EIO))))
+        load_token(path)
+    assert load_token(path) == token
+
+
+def test_long_scan_is_unknown(agent):
+    assert agent.record_outcome("x" * 1_000) == "unknown"
 
 
 @pytest.mark.parametrize("connection_header", ["keep-alive", "close"], ids=["plain head", "standard parser"])

@@ -3,7 +3,9 @@
 import json
 import shutil
 from collections import Counter
-from datetime import date
+from datetime import date, datetime
+from unittest.mock import patch
+from zoneinfo import ZoneInfo
 
 import msgspec
 import pytest
@@ -11,6 +13,8 @@ from click.testing import CliRunner
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from fedbandit import StoreClient
+from fedbandit.admin.enrolment import write_store_files
 from fedbandit.cli.main import main
 from fedbandit.client.coupons import count_history, totals_files, totals_sum
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
@@ -22,7 +26,16 @@ from fedbandit.client.storage.database import Database
 from fedbandit.client.storage.records import Records, Table
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.spreadsheets.table import normalize_cell
-from tests.client.harness import OFFER_IDS, STORE_ID, Coordinator, ManualClock, SnapshotClient, Store, create_config
+from tests.client.harness import (
+    OFFER_IDS,
+    STORE_ID,
+    Coordinator,
+    FakeLink,
+    ManualClock,
+    SnapshotClient,
+    Store,
+    create_config,
+)
 from tests.client.test_event_journal import write_journal
 from tests.client.test_totals import get_day, read_counts, run_totals
 
@@ -266,3 +279,30 @@ def test_revision_cells_fit_a_spreadsheet_and_keep_every_count(series_count, fin
         )
     assert list(merged.values()) == parts
     assert max(len(cell) for *_, cell in rows) < 32_767
+
+
+def test_totals_use_the_enrolled_time_zone_before_the_first_view(coordinator, tmp_path):
+    zones = {"east": "Pacific/Kiritimati", "west": "Etc/GMT+12"}
+    write_store_files(tmp_path, [create_config(store_id=name, time_zone=zone) for name, zone in zones.items()])
+    for name, zone in zones.items():
+        path = tmp_path / name / "store.toml"
+        assert "time_zone" not in path.read_text()  # Release 0.4.0 would refuse it.
+        with StoreClient.open(
+            path, clock=coordinator.clock, transport=FakeLink(coordinator), start_thread=False
+        ) as client:
+            offer_id = client.select_offer().offer_id
+        day = datetime.fromtimestamp(coordinator.clock.true_s, ZoneInfo(zone)).date()
+        assert run_totals(path)[1][:3] == [name, str(day), offer_id]
+
+
+def test_import_tells_refused_redemptions_from_repeated_ones(store, tmp_path):
+    codes = [store.serve_customers(1, redeemed=each)[0].coupon_code for each in (False, True, True)]
+    store.client.close()
+    export_totals(store, tmp_path / "exports")
+    (tmp_path / "coupons.csv").write_text("\n".join(["coupon_code", *codes]))
+    with patch("fedbandit.client.store_client.HttpsTransport"):
+        result = CliRunner().invoke(
+            main, ["coupons", "import", str(tmp_path / "coupons.csv"), str(tmp_path / "store.toml")]
+        )
+    assert "2 already recorded" in result.stdout
+    assert "1 redemptions are in no total" in result.stderr and codes[0] in result.stderr

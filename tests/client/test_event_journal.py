@@ -21,6 +21,7 @@ from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.storage.event_journal import EventJournal, OutcomeEvent
 from fedbandit.client.storage.records import Records
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.errors import StorageError
 from tests.client.harness import (
     STORE_ID,
     Coordinator,
@@ -174,6 +175,18 @@ def test_replay_skips_the_events_that_the_decision_log_got_before_their_commit(c
     assert sorted((each["event"], each["decision_id"]) for each in events) == sorted(expected)
 
 
+def test_restarts_on_a_full_disk_repeat_no_line_of_the_decision_log(coordinator, tmp_path):
+    """The log is on another disk, and gets many events that the state never has."""
+    store = Store(coordinator, tmp_path / "state", decision_log_path=tmp_path / "log")
+    (decision,) = store.serve_customers(1)
+    write_journal(store)
+    store.serve_customers(3_000)
+    store.client._dependencies.decision_log.write_events()
+    store.restart_after_crash()
+    store.client.close()
+    assert (tmp_path / "log").read_text().count(f'"{decision.decision_id}"') == 2
+
+
 @pytest.mark.parametrize("index", [0, 1])
 def test_unreadable_journal_loses_only_its_own_events(store, index):
     [decision] = store.serve_customers(1)
@@ -205,6 +218,14 @@ def test_events_are_not_replayed_on_a_state_that_lacks_earlier_ones(store, tmp_p
     store.run_for(1)
     store.restart_after_crash()
     assert store.client.record_outcome(decision.decision_id, True) is OutcomeResult.UNKNOWN
+
+
+def test_sync_to_disk_raises_until_the_events_are_written(store):
+    store.serve_customers(1)
+    with pytest.raises(StorageError, match="timeout_s=0"):
+        store.client.sync_to_disk(0)
+    write_journal(store)
+    store.client.sync_to_disk(0)
 
 
 def test_failed_write_is_reported_and_repeated(store):

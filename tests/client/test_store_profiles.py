@@ -1,7 +1,10 @@
 """A store filters the shared catalogue by its ID, its tags and its time zone."""
 
 import os
+import subprocess
+import sys
 from datetime import UTC, datetime
+from importlib import resources
 
 import pytest
 from hypothesis import given
@@ -157,3 +160,16 @@ def test_old_store_serves_at_most_what_it_may_and_the_chain_covers_every_store(
         is_active = [each.offers[0].is_active(local_s + hour * HOUR_S) for each in catalogues]
         assert is_active == sorted(is_active)
         assert not (is_active[2] and (tags or store_ids))
+
+
+@pytest.mark.parametrize(("system_version", "expected_hours"), [("2000a", 9), ("2999a", 0)])
+def test_newer_time_zone_database_applies(tmp_path, system_version, expected_hours):
+    """The system's database has the rules of UTC for Tokyo."""
+    (tmp_path / "Asia").mkdir()
+    (tmp_path / "Asia" / "Tokyo").write_bytes((resources.files("tzdata") / "zoneinfo" / "UTC").read_bytes())
+    (tmp_path / "tzdata.zi").write_text(f"# version {system_version}\n")
+    program = (
+        "from fedbandit.protocol.store_profile import *; print(convert_local_time(1e9, load_time_zone('Asia/Tokyo')))"
+    )
+    output = subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"PYTHONTZPATH": str(tmp_path)})
+    assert 1e9 - float(output) == expected_hours * 3_600

@@ -435,7 +435,7 @@ for (let index = 0; index < 5; index++) {
 def test_javascript_example_queues_no_report_that_the_agent_would_refuse(store, agent, tmp_path):
     script = """
 for (const text of ["x".repeat(129), "\\ud800", null]) assert.equal(terminal.recordOutcome(text, true), false);
-for (const text of ["\\u{1f347}".repeat(128), "t0123456789abcdef-7:"]) assert(terminal.recordOutcome(text, true));
+assert(terminal.recordOutcome(`t0123456789abcdef-7:${"\\u{1f347}".repeat(108)}`, true));
 for (const value of [undefined, 7]) {
   assert.throws(() => terminal.recordOutcome(value, true), TypeError);
   assert.throws(() => terminal.recordOutcome(decision.decision_id, value), TypeError);

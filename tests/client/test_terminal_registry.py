@@ -165,11 +165,11 @@ def test_increment_has_the_redemptions_of_a_terminal_that_was_cut_off_or_is_disc
     assert (store.status.lifetime_cost > 0) == bool(expected)
 
 
-def serve_before_long_silence(directory):
+def serve_before_long_silence(directory, terminal_id="terminal"):
     """Return a store with four shared decisions whose window is open, after its terminal's hold has timed out."""
     coordinator = Coordinator(ManualClock(), catalogue=Catalogue((Offer("apple", outcome_window_s=DAY_S),)))
     store, registry = open_store(coordinator, directory)
-    registry.record_contact("terminal")
+    registry.record_contact(terminal_id)
     decisions = [store.client.select_offer() for _ in range(4)]
     for _ in range(10):
         store.skip_time(MAX_HOLD_S / 5)
@@ -202,8 +202,29 @@ def test_increment_that_falls_due_while_its_terminal_is_off_for_the_night_is_sea
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
-def test_terminal_that_never_returns_costs_one_increment(tmp_path, has_restart):
+def test_no_increment_lacks_the_redemptions_of_a_terminal_that_stays_cut_off(tmp_path, has_restart):
     store, registry, _ = serve_before_long_silence(tmp_path)
+    store.skip_time(2 * DAY_S)
+    if has_restart:
+        registry.save_ids()
+        store.client.close()
+        store, registry = open_store(store.coordinator, tmp_path)
+    store.run_for(30)
+    store.serve_customers(4, redeemed=False)
+    store.skip_time(2 * DAY_S)
+    registry.record_contact("other")
+    assert list_values(store) == [] and "missing, such as terminal;" in store.status.last_error
+    for terminal_id in ("terminal", "other"):
+        registry.remove_terminal(terminal_id)
+    store.run_for(30)
+    store.serve_customers(4)
+    store.skip_time(2 * DAY_S)
+    assert (list_values(store), store.status.last_error) == ([[(4, 4)]], None)
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_temporary_terminal_that_never_returns_costs_one_increment(tmp_path, has_restart):
+    store, registry, _ = serve_before_long_silence(tmp_path, "0123456789abcdef01234567")
     if has_restart:
         registry.save_ids()
         store.client.close()

@@ -241,3 +241,15 @@ def test_deliveries_are_bounded_while_the_agent_cannot_save():
     assert batch_count - 1 in queue.get_changes(range(0))[0]
     queue.confirm_deliveries(SaveProgress("agent", batch_count, batch_count, batch_count))
     assert not queue.get_changes(range(0))[0]
+
+
+def test_no_file_keeps_a_confirmed_report(tmp_path):
+    file = TerminalStateFile(tmp_path / "state")
+    for index in range(500):
+        file.queue.add_report(api.Report(f"confirmed-{index}", True))
+    file.save_state(EMPTY_RANKING)
+    file.queue.mark_sent(file.queue.get_batch()[1], SaveProgress("agent"))
+    file.queue.confirm_deliveries(SaveProgress("agent", 1, 1, 1))
+    file.save_state(EMPTY_RANKING)
+    assert not any(b"confirmed" in path.read_bytes() for path in tmp_path.iterdir())
+    file.close()

@@ -375,3 +375,10 @@ def test_request_sync_does_not_wait_for_an_attempt_from_before_the_link_returned
         wait_until(lambda: len(ignored_paths) == 2)
         client.request_sync()
         wait_until(lambda: client.get_status().view_version)
+
+
+def test_address_family_that_the_kernel_lacks_is_skipped(start_server, post, monkeypatch):
+    port = start_server(lambda handler: handler.send_error(404))
+    addresses = socket.getaddrinfo("127.0.0.1", port, type=socket.SOCK_STREAM)
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(255, *addresses[0][1:]), *addresses])
+    assert post(f"https://replica.test:{port}")[0] == 404

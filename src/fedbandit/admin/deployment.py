@@ -105,8 +105,11 @@ def create_deployment(
         TokenRecords(directory / TOKENS_FILE_NAME).add_tokens(tokens.items(), privacy)
         ChangeRecords(directory / CHANGES_FILE_NAME).create_file()
         limit_to_store = functools.cache(state.catalogue.limit_to_store)
+        time_zones = {store_id: profile.time_zone for store_id, profile in (profiles or {}).items()}
         store_configs = {
-            store_id: enrolment.build_store_config(admin, store_id, token, limit_to_store(stores[store_id], None))
+            store_id: enrolment.build_store_config(
+                admin, store_id, token, limit_to_store(stores[store_id], None), time_zones.get(store_id, "")
+            )
             for store_id, token in tokens.items()
         }
         if write_store_files:

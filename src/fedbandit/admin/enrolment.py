@@ -59,7 +59,9 @@ def create_enrolment(store_id: str, segment: str, token: str, privacy: PrivacyCo
     return Enrolment(store_id, segment, hash_token(token), budget.period_limit, budget.renewal_ms)
 
 
-def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue: Catalogue) -> StoreConfig:
+def build_store_config(
+    admin: AdminConfig, store_id: str, token: str, catalogue: Catalogue, time_zone: str = ""
+) -> StoreConfig:
     return StoreConfig(
         format_version=2,
         store_id=store_id,
@@ -69,6 +71,7 @@ def build_store_config(admin: AdminConfig, store_id: str, token: str, catalogue:
         upload_interval_s=admin.upload_interval_s,
         privacy=admin.privacy,
         catalogue=catalogue,
+        time_zone=time_zone,
     )
 
 
@@ -87,9 +90,9 @@ def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *,
     create_directory_durably(stores_directory)
     written_paths = [stores_directory]
     shared_texts: dict[StoreConfig, bytes] = {}
-    offers_paths: dict[int, Path] = {}
+    offers_paths: dict[tuple[int, str], Path] = {}
     for config in list(configs):  # The list keeps each catalogue alive, so that its `id` stays unique.
-        shared = msgspec.structs.replace(config, store_id="", token="", catalogue=Catalogue())
+        shared = msgspec.structs.replace(config, store_id="", token="", catalogue=Catalogue(), time_zone="")
         if shared not in shared_texts:
             fields = msgspec.to_builtins(shared) | {"catalogue": {}}  # Version 0.3.0 requires the table.
             del fields["store_id"], fields["token"]
@@ -97,9 +100,9 @@ def write_store_files(stores_directory: Path, configs: Iterable[StoreConfig], *,
         path = get_store_config_path(stores_directory, config.store_id)
         path.parent.mkdir(exist_ok=True)
         offers_path = path.with_name(OFFERS_FILE_NAME)
-        if not _link_offers_file(offers_paths.get(id(config.catalogue)), offers_path):
-            write_file(offers_path, encode_offers_file(config.catalogue))
-            offers_paths[id(config.catalogue)] = offers_path
+        if not _link_offers_file(offers_paths.get(offers_key := (id(config.catalogue), config.time_zone)), offers_path):
+            write_file(offers_path, encode_offers_file(config.catalogue, config.time_zone))
+            offers_paths[offers_key] = offers_path
             written_paths.append(offers_path)
         identity = msgspec.toml.encode({"store_id": config.store_id, "token": config.token})
         write_file(path, identity + shared_texts[shared])

@@ -14,7 +14,7 @@ from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)
 
-GENERATED_FIELDS = ("format_version", "store_id", "token", "replica_urls", "ca_certificate", "catalogue")
+GENERATED_FIELDS = ("format_version", "store_id", "token", "replica_urls", "ca_certificate", "catalogue", "time_zone")
 _IDENTITY_LINES = re.compile(rb'\Astore_id = ".*"\ntoken = ".*"\n')
 
 

@@ -343,7 +343,8 @@ def _write_configs(
         if issued is None:
             report.unknown_ids.append(store_id)
             continue
-        plain = build_store_config(admin, store_id, issued.token, build_catalogue(store.segment, store.is_holdout))
+        catalogue = build_catalogue(store.segment, store.is_holdout)
+        plain = build_store_config(admin, store_id, issued.token, catalogue, store.time_zone)
         path, limit = get_store_config_path(session.stores_directory, store_id), get_coordinator_budget(store)
         config = keep_own_settings(replace(plain, privacy=issued.privacy), path, admin.public_names)
         recorded, written = plan_budget(

@@ -43,6 +43,7 @@ from fedbandit.client.storage.database_reader import retry_read
 from fedbandit.client.storage.event_journal import EventJournal
 from fedbandit.client.storage.recall_file import RecallFile
 from fedbandit.client.storage.records import Records
+from fedbandit.client.storage.saved_state import sync_state
 from fedbandit.client.storage.state_writer import StateWriter
 from fedbandit.client.sync.recall_poller import RecallPoller
 from fedbandit.client.sync.uploader import Uploader
@@ -59,6 +60,7 @@ logger = logging.getLogger(__name__)
 CLOSE_TIMEOUT_S = 60.0
 _MIN_CLOSE_POLL_INTERVAL_S, _MAX_CLOSE_POLL_INTERVAL_S = 0.002, 1.0
 """It grows, because on a busy machine the polls would take the core from the thread that saves."""
+_SYNC_POLL_INTERVAL_S = 0.01
 _REAL_TIME_CLOCK = Clock()
 
 
@@ -230,7 +232,23 @@ class StoreClient:
         check_outcome(decision_id, redeemed)
         if decision_id is None:
             return OutcomeResult.UNKNOWN
-        return self._decider.record_outcome(decision_id, redeemed)
+        return self._decider.record_outcome(decision_id.strip(), redeemed)
+
+    def sync_to_disk(self, timeout_s: float = 10.0) -> None:
+        """Return once the earlier decisions and outcomes survive a power cut, usually within 0.3 s.
+
+        Raises `StorageError` if they are not written within `timeout_s`. A call must not depend on an outcome.
+        """
+        self._process.check_owner()
+        journal, end_s = self._dependencies.journal, time.monotonic() + timeout_s
+        position = journal.get_end_position()
+        while journal.get_saved_position() < position:
+            if time.monotonic() > end_s:
+                raise StorageError(f"nothing was written within timeout_s={timeout_s}: {self.get_status().last_error}")
+            time.sleep(_SYNC_POLL_INTERVAL_S)
+        if (error := self.get_status().storage_error) is not None:  # A deleted file takes writes too.
+            raise StorageError(error)
+        sync_state(self.state_directory)
 
     def import_outcome(self, decision_id: str, redeemed: bool, time_s: float | None) -> OutcomeResult:
         """`record_outcome` for a terminal's report. `time_s` is the campaign time at which the terminal took it."""
@@ -247,6 +265,11 @@ class StoreClient:
         self._process.check_owner()
         return self._decider.import_decision(decision, time_s, is_provisional)
 
+    def is_not_redeemed(self, decision_id: str) -> bool:
+        """For `coupons import`: whether the outcome that a `DUPLICATE` has left in place is False."""
+        self._process.check_owner()
+        return self._decider.is_not_redeemed(decision_id)
+
     def withdraw_checkout(self, checkout_id: str) -> None:
         """Forget the decisions of a checkout whose terminal got no reply in time, or refuse it if it is yet to come."""
         self._process.check_owner()
@@ -256,6 +279,10 @@ class StoreClient:
         """Return this process's ID, and a number that rises whenever the offers of `get_ranking` may have changed."""
         self._process.check_owner()
         return self._instance_id, self._decider.offers_revision
+
+    def get_campaign_s(self) -> float:
+        self._process.check_owner()
+        return self._engine.store.timeline.get_campaign_s()
 
     def get_recall_version(self) -> ViewVersion | None:
         """Return the version of the first catalogue, or of the last one that changed the withheld offers."""

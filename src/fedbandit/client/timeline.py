@@ -15,6 +15,7 @@ import msgspec
 
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.protocol.clock import DAY_S, Clock
+from fedbandit.protocol.files import has_file
 
 WALL_CLOCK_TOLERANCE_S = 60.0
 LOGGED_TIME_LAG_REAL_S = 5.0
@@ -43,7 +44,7 @@ class _TimeRecord(msgspec.Struct, frozen=True, array_like=True):
 def read_boot_id() -> bytes:
     """Return the ID under which readings of the monotonic clock are comparable. Only Linux has one."""
     path = Path("/proc/sys/kernel/random/boot_id")
-    return path.read_bytes() if path.exists() else b""
+    return path.read_bytes() if has_file(path) else b""
 
 
 class Timeline:

@@ -3,6 +3,7 @@
 import ctypes
 import hashlib
 import os
+import stat
 import sys
 from collections.abc import Collection
 from pathlib import Path
@@ -10,6 +11,23 @@ from pathlib import Path
 MAX_FILE_NAME_BYTES = 255
 MAX_SYNCED_PATH_COUNT = 500
 """For more, syncing the whole file system is faster."""
+
+
+def has_file(path: Path) -> bool:
+    """Raise `OSError` if that is unknown. From Python 3.14 on, `Path.exists` takes an I/O error for a missing file."""
+    try:
+        path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return True
+
+
+def is_link(path: Path) -> bool:
+    """`Path.is_symlink`, which raises like `has_file`."""
+    try:
+        return stat.S_ISLNK(path.lstat().st_mode)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
 
 
 def sync_directory(directory: Path) -> None:

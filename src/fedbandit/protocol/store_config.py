@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.catalogue_formats import decode_catalogue
-from fedbandit.protocol.codec import decompress_bytes, encode_message, load_toml
+from fedbandit.protocol.codec import decode_message, decompress_bytes, encode_message, load_toml
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MAX_REPLY_BYTES, Identifier, Seconds
 
@@ -53,6 +53,14 @@ class StoreConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     privacy: PrivacyConfig
     catalogue: Catalogue = Catalogue()
     """Used until the first view arrives. Without it, `read_store_config` takes that of `OFFERS_FILE_NAME`."""
+    time_zone: str = ""
+    """For the totals until the first view. Enrolment writes it to `OFFERS_FILE_NAME`, where 0.4.0 ignores it."""
+
+
+class _OffersFile(msgspec.Struct):
+    """The fields besides the catalogue's."""
+
+    time_zone: str = ""
 
 
 def read_store_config(path: Path) -> StoreConfig:
@@ -61,14 +69,15 @@ def read_store_config(path: Path) -> StoreConfig:
     if config.catalogue.offers:
         return config
     try:
-        catalogue = decode_catalogue(decompress_bytes(offers_path.read_bytes(), MAX_REPLY_BYTES))
+        content = decompress_bytes(offers_path.read_bytes(), MAX_REPLY_BYTES)
+        catalogue, time_zone = decode_catalogue(content), decode_message(content, _OffersFile).time_zone
     except FileNotFoundError:
         return config
     except (OSError, ProtocolError) as error:
         logger.warning("ignoring %s, so the store has no offers before its first view: %s", offers_path, error)
         return config
-    return msgspec.structs.replace(config, catalogue=catalogue)
+    return msgspec.structs.replace(config, catalogue=catalogue, time_zone=config.time_zone or time_zone)
 
 
-def encode_offers_file(catalogue: Catalogue) -> bytes:
-    return zlib.compress(encode_message(catalogue))
+def encode_offers_file(catalogue: Catalogue, time_zone: str = "") -> bytes:
+    return zlib.compress(encode_message(msgspec.to_builtins(catalogue) | {"time_zone": time_zone}))

@@ -6,12 +6,18 @@ database, because the replicas' versions of it can differ.
 
 import functools
 import hashlib
+import itertools
+import re
 import zoneinfo
 from collections.abc import Iterable
+from contextlib import suppress
 from datetime import UTC, datetime, tzinfo
+from importlib import resources
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
+import tzdata  # type: ignore[import-untyped]
 from msgspec import Meta
 
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -43,11 +49,15 @@ def compute_profile_tag(profile: StoreProfile | None) -> bytes:
 
 @functools.lru_cache(1024)
 def load_time_zone(name: str) -> tzinfo | None:
-    """Return None for a name that this machine's time zone database lacks."""
+    """Use the newer of the system's database and the package `tzdata`. Return None for a name that both lack."""
     try:
-        return zoneinfo.ZoneInfo(name)
+        time_zone = zoneinfo.ZoneInfo(name)  # It refuses a name that leaves the database's directory.
     except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
         return None
+    if _read_system_version() < tzdata.IANA_VERSION:
+        with suppress(OSError), (resources.files(tzdata) / "zoneinfo" / name).open("rb") as file:
+            return zoneinfo.ZoneInfo.from_file(file, name)
+    return time_zone
 
 
 def is_iana_name(name: str) -> bool:
@@ -71,6 +81,16 @@ def compute_utc_offsets(names: Iterable[str], start_s: float) -> UtcOffsets | No
 def join_utc_offsets(*ranges: UtcOffsets | None) -> UtcOffsets | None:
     offsets_s = [offset_s for each in ranges for offset_s in each or ()]
     return (min(offsets_s), max(offsets_s)) if offsets_s else None
+
+
+@functools.cache
+def _read_system_version() -> str:
+    """Return a version such as 2025b, or an empty one if the database states none."""
+    for directory, name in itertools.product(zoneinfo.TZPATH, ("tzdata.zi", "+VERSION")):
+        with suppress(OSError), Path(directory, name).open("rb") as file:
+            if match := re.search(rb"[0-9]{4}[a-z]+", file.readline()):
+                return match[0].decode()
+    return ""
 
 
 @functools.cache

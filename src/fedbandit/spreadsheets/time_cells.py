@@ -2,10 +2,10 @@
 
 import contextlib
 import re
-import zoneinfo
 from collections.abc import Iterable
 from datetime import UTC, date, datetime, time, timedelta, timezone, tzinfo
 
+from fedbandit.protocol import store_profile
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.store_profile import is_iana_name
 
@@ -113,9 +113,12 @@ def load_time_zone(name: str) -> tzinfo:
     if name == "local":
         return LOCAL_TIME
     try:
-        return UTC if name == "UTC" else zoneinfo.ZoneInfo(parse_time_zone_name(name))
+        time_zone = UTC if name == "UTC" else store_profile.load_time_zone(parse_time_zone_name(name))
     except ValueError as error:
         raise InputError(f"{name[:100]!r} {error}") from error
+    if time_zone is None:
+        raise InputError(f"{name[:100]!r} is not an IANA time zone such as Europe/Berlin")
+    return time_zone
 
 
 def format_time(time_s: float) -> str:

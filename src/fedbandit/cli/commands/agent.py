@@ -13,7 +13,7 @@ from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.store_client import StoreClient, load_store_config
 from fedbandit.client.terminal.background_task import BackgroundTask
 from fedbandit.protocol.errors import ConfigurationError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import has_file, write_atomically
 from fedbandit.protocol.log_handler import NonBlockingHandler
 
 logger = logging.getLogger(__name__)
@@ -90,13 +90,13 @@ def _load_or_restore_token(path: Path, backup_path: Path | None) -> str:
     if backup_path is None:
         return load_token(path)
     marker_path = path.with_name(TOKEN_MARKER_NAME)
-    if not path.exists() and not marker_path.exists() and backup_path.exists():
+    if not has_file(path) and not has_file(marker_path) and has_file(backup_path):
         try:
             write_atomically(path, backup_path.read_bytes())
         except OSError as error:
             logger.warning("cannot write %s, so the token is only in %s: %s", path, backup_path, error)
             return load_token(backup_path)
-    if not path.exists():
+    if not has_file(path):
         with suppress(OSError):  # A full disk would otherwise keep the replaced token in the copy.
             backup_path.unlink()
     token = load_token(path)

@@ -24,7 +24,7 @@ from fedbandit.client.results import OutcomeResult, SaveProgress
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.store_client import StoreClient, load_store_config
 from fedbandit.client.terminal.connection import AgentEndpoint, AgentError
-from fedbandit.protocol.files import write_private_file
+from fedbandit.protocol.files import has_file, write_private_file
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores
 
 AGENT_TIMEOUT_S = 30.0
@@ -68,7 +68,7 @@ def split_coupons(csv_paths: tuple[Path, ...], stores_path: Path, output_directo
 
     Columns: coupon_code, and optionally redeemed. Without it, every row is a redemption.
     """
-    if output_directory.exists() and any(output_directory.iterdir()):
+    if has_file(output_directory) and any(output_directory.iterdir()):
         raise click.UsageError(f"--output {output_directory} is not empty, and its files may not be imported yet")
     coupons = (coupon for path in csv_paths for coupon in settlement.read_settlement(path, encoding))
     files = settlement.split_settlement(coupons, read_stores(stores_path, CsvOptions(encoding)))
@@ -105,6 +105,9 @@ def import_coupons(
         with StoreClient(config, state_directory, decision_log_path=log_path, start_thread=False) as client:
             _check_storage(client.get_status().storage_error)
             results = [client.record_outcome(each.decision_id, bool(each.redeemed)) for each in outcomes]
+            refused_ids = [
+                each.decision_id for each in outcomes if each.redeemed and client.is_not_redeemed(each.decision_id)
+            ]
     else:
         token = None if token_path is None else token_path.read_text(encoding="utf-8-sig")
         endpoint = AgentEndpoint(agent_url, token, ca_path)
@@ -113,16 +116,23 @@ def import_coupons(
             _check_storage(status["storage_error"])
             outcomes, skipped_count = _select_outcomes(coupons, status["store_id"])
             try:
-                results = _send_outcomes(endpoint, connection, outcomes)
+                results, refused_ids = _send_outcomes(endpoint, connection, outcomes)
             except AgentError as error:
                 raise click.ClickException(
                     f"the agent has not saved the outcomes, so repeat the import: {error}"
                 ) from error
     counts = Counter(results)
+    counts[OutcomeResult.DUPLICATE] -= len(refused_ids)
     click.echo(
         f"Coupons: {counts[OutcomeResult.RECORDED]:,} recorded, {counts[OutcomeResult.DUPLICATE]:,} already recorded, "
         f"{counts[OutcomeResult.UNKNOWN]:,} unknown or expired, {skipped_count:,} of other stores."
     )
+    if refused_ids:
+        click.echo(
+            f"{len(refused_ids):,} redemptions are in no total, because their coupons were reported as not redeemed "
+            f"before, such as {refused_ids[0]}.",
+            err=True,
+        )
 
 
 @command.command("totals")
@@ -206,7 +216,7 @@ def _print_csv(names: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
 
 def _find_decision_log(state_directory: Path) -> Path | None:
     """Also refuses a missing state. A new one would know no coupon, and would hide the loss from the agent."""
-    if not (path := state_directory / FILE_NAME).exists():
+    if not has_file(path := state_directory / FILE_NAME):
         raise click.ClickException(f"nothing was imported, because the store's state {path} does not exist")
     log_path = read_decision_log_path(state_directory)
     if log_path is not None:
@@ -226,7 +236,7 @@ def _select_outcomes(coupons: Sequence[settlement.SettledCoupon], store_id: str)
 
 def _send_outcomes(
     endpoint: AgentEndpoint, connection: HTTPConnection, outcomes: list[api.Report]
-) -> list[OutcomeResult]:
+) -> tuple[list[OutcomeResult], list[str]]:
     """Return once they survive a power cut at the agent, because the operator may then delete the file."""
     batches = (
         outcomes[start : start + api.MAX_REPORT_COUNT] for start in range(0, len(outcomes), api.MAX_REPORT_COUNT)
@@ -237,7 +247,8 @@ def _send_outcomes(
     if replies:
         click.echo("Waiting up to 30 s for the agent to sync its disk.", err=True)
         _wait_for_save(endpoint, connection, [each.save_progress for each in replies])
-    return [result for reply in replies for result in reply.results if result is not None]
+    results = [result for reply in replies for result in reply.results if result is not None]
+    return results, [each for reply in replies for each in reply.refused_ids]
 
 
 def _wait_for_save(endpoint: AgentEndpoint, connection: HTTPConnection, deliveries: Sequence[SaveProgress]) -> None:

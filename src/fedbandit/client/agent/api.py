@@ -8,6 +8,7 @@ from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from fedbandit.client import arguments
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, RankedOffer, SaveProgress
@@ -28,6 +29,7 @@ OPENAPI_PATH = "/openapi.json"
 
 CHECKOUT_ID_HEADER = "Checkout-Id"
 PAYLOADS_TAG_HEADER = "Payloads-Tag"
+RANKING_TAG_HEADER = "Ranking-Tag"
 TERMINAL_ID_HEADER = "Terminal-Id"
 TERMINAL_ID_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
@@ -102,7 +104,7 @@ class DecisionReply(Decision, frozen=True, kw_only=True):
 class Outcome(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`decision_id` may be a coupon code, or None for a decision without an offer."""
 
-    decision_id: DecisionId | None
+    decision_id: str | None
     redeemed: bool
 
 
@@ -127,6 +129,8 @@ class ReportsReply(msgspec.Struct, frozen=True):
     results: list[OutcomeResult | None]
     save_progress: SaveProgress
     """After the last report."""
+    refused_ids: list[str] = []
+    """The redemptions that do not count, because their decisions were reported as not redeemed."""
 
 
 class AllowedOffersRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -162,6 +166,9 @@ class Ranking(msgspec.Struct, frozen=True):
     """The agent's campaign time."""
     uses_existing_system: bool = False
     """As in a decision."""
+    ranking_tag: Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
+    is_unchanged: bool = False
+    """The request has stated `ranking_tag`, so `offers`, `substitute_offers` and `level_ranks` are omitted."""
 
     @property
     def catalogue_version(self) -> ViewVersion | None:
@@ -173,6 +180,28 @@ class Ranking(msgspec.Struct, frozen=True):
     @property
     def all_offers(self) -> list[RankedOffer]:
         return self.offers + self.substitute_offers
+
+    def advance_time(self, time_s: float) -> "Ranking":
+        """Return the ranking with the ends of its offers counted from the campaign time `time_s`."""
+        age_s = 0.0 if self.time_s is None else time_s - self.time_s
+        offers, substitutes = (
+            [each if each.ends_in_s is None else RankedOffer(each.offer_id, each.ends_in_s - age_s) for each in offers]
+            for offers in (self.offers, self.substitute_offers)
+        )
+        return replace(self, offers=offers, substitute_offers=substitutes, time_s=time_s)
+
+    def restore_omitted(self, known: "Ranking") -> "Ranking":
+        """Take what this reply omits from `known`, whose tags the request has stated."""
+        payloads = known.payloads if self.payloads is None and self.payloads_tag else self.payloads
+        lists = known.advance_time(self.time_s or 0.0) if self.is_unchanged else self
+        return replace(
+            self,
+            offers=lists.offers,
+            substitute_offers=lists.substitute_offers,
+            level_ranks=lists.level_ranks,
+            payloads=payloads,
+            is_unchanged=False,
+        )
 
     def list_active_ids(self, age_s: float, blocked_ids: frozenset[str]) -> list[str]:
         """Return the offers that may be served `age_s` after this ranking's request, best first."""

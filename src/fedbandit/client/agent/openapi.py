@@ -44,7 +44,7 @@ _OPERATIONS = {
         "Get what a terminal serves offline",
         None,
         api.Ranking,
-        (api.TERMINAL_ID_HEADER, api.PAYLOADS_TAG_HEADER),
+        (api.TERMINAL_ID_HEADER, api.PAYLOADS_TAG_HEADER, api.RANKING_TAG_HEADER),
     ),
     api.ALLOWED_OFFERS_PATH: _Operation(
         "get_allowed_offers", "Get what the newest catalogue allows", api.AllowedOffersRequest, AllowedOffers

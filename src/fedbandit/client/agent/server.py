@@ -20,6 +20,7 @@ import msgspec
 
 from fedbandit.client.agent import api, metrics, openapi, plain_heads
 from fedbandit.client.agent.connection_table import ConnectionTable
+from fedbandit.client.agent.ranking_cache import RankingCache
 from fedbandit.client.agent.terminal_registry import TerminalRegistry
 from fedbandit.client.arguments import ClosedError
 from fedbandit.client.coupons.coupon_codes import compute_store_tag
@@ -29,14 +30,16 @@ from fedbandit.client.offers import blocklist
 from fedbandit.client.results import AllowedOffers, Decision, OutcomeResult, filter_receipt
 from fedbandit.client.store_client import StoreClient
 from fedbandit.protocol.errors import ConfigurationError, InputError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import has_file, write_atomically
 
 logger = logging.getLogger(__name__)
 
 FIRST_REQUEST_TIMEOUT_S = 5.0
-MAX_CHUNK_SIZE_LINE_BYTES = 18
+MAX_CHUNK_LINE_BYTES = 1_024
+MAX_TRAILER_COUNT = 32
 _OK = HTTPStatus.OK  # Looking up an enum's member runs Python code.
-_CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]+)\r\n")
+_CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]{1,16})[ \t]*(?:;[^\r\n]*)?\r\n")
+_TARGET_AFFIXES = re.compile(r"\Ahttps?://[^/?]*|\?.*", re.IGNORECASE)
 _CONTENT_LENGTH = re.compile("[0-9]{1,18}")
 _TOKEN_PATTERN = re.compile(r"[A-Za-z0-9_-]{16,128}")
 _LOOPBACK_HOST_HEADER = re.compile(r"(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?", re.IGNORECASE)
@@ -53,6 +56,7 @@ class _Request(msgspec.Struct, frozen=True):
     headers: dict[str, str]
     """By lowercase name."""
     terminals: TerminalRegistry | None
+    rankings: RankingCache
     is_local: bool
 
     def get_checkout_id(self) -> str | None:
@@ -68,7 +72,7 @@ class _Request(msgspec.Struct, frozen=True):
 
 def load_token(path: Path) -> str:
     """Return the token in `path`. If the file does not exist, create it with a random one."""
-    if not path.exists():
+    if not has_file(path):
         write_atomically(path, f"{secrets.token_hex(24)}\n".encode())
     token = path.read_text(encoding="utf-8-sig", errors="replace").strip()
     if not _TOKEN_PATTERN.fullmatch(token):
@@ -106,43 +110,39 @@ def _record_outcome(client: StoreClient, request: _Request) -> api.OutcomeReply:
 
 def _record_reports(client: StoreClient, request: _Request) -> api.ReportsReply:
     results: list[OutcomeResult | None] = []
+    refused_ids = []
     for report in msgspec.json.decode(request.body, type=api.Reports).reports:
         if report.redeemed is None and CHECKOUT_ID_PATTERN.fullmatch(report.decision_id):
             client.withdraw_checkout(report.decision_id)
         redeemed = report.redeemed
         decision_id = _resolve_id(client, report.decision_id, report.time_s, is_outcome=redeemed is not None)
         results.append(None if redeemed is None else client.import_outcome(decision_id, redeemed, report.time_s))
-    return api.ReportsReply(results, client.get_save_progress())
+        if redeemed and results[-1] is OutcomeResult.DUPLICATE and client.is_not_redeemed(decision_id):
+            refused_ids.append(report.decision_id)
+    return api.ReportsReply(results, client.get_save_progress(), refused_ids)
 
 
 def _resolve_id(client: StoreClient, decision_id: str, time_s: float | None, *, is_outcome: bool) -> str:
-    decision = OfflineDecision.parse_id(decision_id)
+    """An outcome's ID can be a scan, with a line ending."""
+    decision = OfflineDecision.parse_id(decision_id := decision_id.strip() if is_outcome else decision_id)
     return decision_id if decision is None else client.import_decision(decision, time_s, is_provisional=is_outcome)
 
 
 def _get_ranking(client: StoreClient, request: _Request) -> api.Ranking:
     if (terminal_id := request.get_terminal_id()) is not None and request.terminals is not None:
         request.terminals.record_contact(terminal_id)
-    offers_revision, recall_version = client.get_offers_revision(), client.get_recall_version()
-    status, blocklist_path = client.get_status(), str(client.state_directory / blocklist.FILE_NAME)
-    store_tag, ranking = compute_store_tag(status.store_id), client.get_terminal_ranking()
-    has_payloads = request.headers.get(api.PAYLOADS_TAG_HEADER.lower()) == ranking.payloads.tag
-    return api.Ranking(
-        ranking.offers,
-        status.view_version,
-        status.view_age_s,
-        blocklist_path,
-        store_tag,
-        client.get_save_progress(),
-        status.storage_error,
-        offers_revision,
+    recall_version = client.get_recall_version()
+    ranking, status = request.rankings.get_ranking(client, request.headers.get(api.RANKING_TAG_HEADER.lower()))
+    has_payloads = request.headers.get(api.PAYLOADS_TAG_HEADER.lower()) == ranking.payloads_tag
+    return msgspec.structs.replace(
+        ranking,
+        blocklist_path=str(client.state_directory / blocklist.FILE_NAME),
+        store_tag=compute_store_tag(status.store_id),
+        save_progress=client.get_save_progress(),
+        storage_error=status.storage_error,
         recall_version=recall_version,
         is_local=request.is_local,
-        level_ranks=ranking.rank_levels(),
-        payloads=None if has_payloads else ranking.payloads.by_offer_id,
-        payloads_tag=ranking.payloads.tag,
-        time_s=ranking.time_s,
-        uses_existing_system=ranking.uses_existing_system,
+        payloads=None if has_payloads else ranking.payloads,
     )
 
 
@@ -201,7 +201,7 @@ class AgentServer(socketserver.ThreadingTCPServer):
         if token is None and not api.is_loopback_host(host):
             raise ConfigurationError(f"host {host!r} is not a loopback address, so the agent needs a token")
         self.client, self.token, self._tls_context = client, token, tls_context
-        self.connections, self.terminals = ConnectionTable(), terminals
+        self.connections, self.terminals, self.rankings = ConnectionTable(), terminals, RankingCache()
         self._has_error = self._is_interrupted = False
         self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
@@ -270,7 +270,9 @@ class _Handler(BaseHTTPRequestHandler):
             self.close_connection = False
             reader.read(byte_count)
         # The first of several fields with one name counts. Each look-up in `self.headers` would scan all fields.
-        self.fields = {name.lower(): value for name, value in reversed(fields)}
+        self.fields = {name.lower(): value.strip(" \t") for name, value in reversed(fields)}
+        if self.path not in _ROUTES:  # It has a query, or the absolute form that a client uses with a proxy.
+            self.path = _TARGET_AFFIXES.sub("", self.path)
         return True
 
     def do_GET(self) -> None:
@@ -279,7 +281,9 @@ class _Handler(BaseHTTPRequestHandler):
             if not is_public:
                 self._check_access()
             route = self._find_route()
-            request = _Request(self._read_body(), self.fields, self.server.terminals, self._is_local)
+            request = _Request(
+                self._read_body(), self.fields, self.server.terminals, self.server.rankings, self._is_local
+            )
             if not is_public:
                 self.server.connections.record_request(self.connection)
             self._send_reply(_OK, route(self.server.client, request))
@@ -302,8 +306,10 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _check_access(self) -> None:
         if self.server.token is not None:
-            authorization = self.fields.get("authorization", "").encode()
-            if not hmac.compare_digest(authorization, f"Bearer {self.server.token}".encode()):
+            scheme, _, token = self.fields.get("authorization", "").partition(" ")
+            if scheme.lower() != "bearer" or not hmac.compare_digest(
+                token.lstrip(" ").encode(), self.server.token.encode()
+            ):
                 raise _RequestError(HTTPStatus.UNAUTHORIZED, "the header Authorization lacks the agent's bearer token")
         elif "origin" in self.fields or not _LOOPBACK_HOST_HEADER.fullmatch(self.fields.get("host", "localhost")):
             # A web page in a browser on this machine can reach loopback, directly or by DNS rebinding.
@@ -328,15 +334,16 @@ class _Handler(BaseHTTPRequestHandler):
         return self._read_bytes(int(length_text), 0)
 
     def _read_chunks(self) -> bytes:
-        """Some HTTP clients stream JSON without a length. Chunk extensions and trailers are refused."""
+        """Some HTTP clients stream JSON without a length. Chunk extensions and trailers are ignored."""
         body = bytearray()
-        while size_line := _CHUNK_SIZE_LINE.fullmatch(self.rfile.readline(MAX_CHUNK_SIZE_LINE_BYTES)):
-            length = int(size_line[1], 16)
+        while size_line := _CHUNK_SIZE_LINE.fullmatch(self.rfile.readline(MAX_CHUNK_LINE_BYTES)):
+            if (length := int(size_line[1], 16)) == 0:
+                if any(self.rfile.readline(MAX_CHUNK_LINE_BYTES) == b"\r\n" for _ in range(MAX_TRAILER_COUNT + 1)):
+                    return bytes(body)
+                break
             body += self._read_bytes(length, len(body))
             if self.rfile.read(2) != b"\r\n":
                 break
-            if length == 0:
-                return bytes(body)
         raise _RequestError(HTTPStatus.BAD_REQUEST, "the chunked body is malformed")
 
     def _read_bytes(self, length: int, offset: int) -> bytes:

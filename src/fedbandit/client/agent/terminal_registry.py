@@ -1,5 +1,6 @@
 """Which terminals may hold reports that the agent lacks. An increment is sealed only once they could deliver them.
 One that is silent after the longest hold is missing. If it still is at the seal, the increment is discarded.
+It may still be taking redemptions, so no other increment starts until it returns or departs.
 
 Invariant: both depend only on when terminals refresh their rankings, which they do every second, and never on
 their reports. The coordinator sees the time of a seal.
@@ -36,6 +37,8 @@ MAX_TOTAL_HOLD_S = 2 * MAX_HOLD_S
 """For overlapping silences and frequent restarts, which could otherwise prevent every seal."""
 MAX_TERMINAL_COUNT = 1_024
 SAVE_INTERVAL_S = 0.5
+_TEMPORARY_ID_PATTERN = re.compile("[0-9a-f]{24}")
+"""That of a terminal without a state file, and of every terminal of release 0.4.0."""
 
 
 class TerminalRegistry:
@@ -50,7 +53,7 @@ class TerminalRegistry:
             MISSING_FILE_NAME: self._load_lines(MISSING_FILE_NAME, api.TERMINAL_ID_PATTERN),
         }
         self._missing_ids = set(self._saved_lines[MISSING_FILE_NAME])
-        """The terminals whose hold has timed out during the unsealed increment, and which have not returned."""
+        """The terminals whose hold has timed out, and which have not returned."""
         self._contact_times_s = dict.fromkeys(self._saved_lines[FILE_NAME], -math.inf)
         saved_hold_s = min(map(float, self._saved_lines[HOLD_FILE_NAME]), default=0.0)
         self._previous_hold_s = min(saved_hold_s, MAX_TOTAL_HOLD_S - REPORT_LAG_S)
@@ -102,9 +105,20 @@ class TerminalRegistry:
     def has_missing_terminals(self) -> bool:
         return bool(self._missing_ids)
 
-    def forget_missing_terminals(self) -> None:
+    def forget_temporary_terminals(self) -> None:
+        """A missing terminal whose ID does not outlive its process may never return."""
         with self._lock:
-            self._missing_ids.clear()
+            self._missing_ids = {each for each in self._missing_ids if not _TEMPORARY_ID_PATTERN.fullmatch(each)}
+
+    def describe_missing_terminals(self) -> str | None:
+        """Return None while the store has no other terminal either, as at night."""
+        with self._lock:
+            if not (self._missing_ids and self._contact_times_s):
+                return None
+            return (
+                f"no increment starts while terminals are missing, such as {min(self._missing_ids)}; "
+                f"start each one, or post to {api.DEPARTURES_PATH} with its ID in the header {api.TERMINAL_ID_HEADER}"
+            )
 
     def save_ids(self) -> float:
         """Also save the hold's duration. Return the seconds until the next call."""

@@ -91,8 +91,10 @@ class Committer:
         self._started_count += 1
         self._next_snapshot_s, self._snapshot_checkout_count = -math.inf, self._store.decider.traffic.checkout_count
         self.snapshot_s = max(self.snapshot_s, now_s)  # `now_s` can be from before a wait for the disk.
-        self._store.decider.save_state(self.snapshot_s, self._store.unsaved)
         if (log := self._store.dependencies.decision_log) is not None:
+            log.save_state(self._store.unsaved)
+        self._store.decider.save_state(self.snapshot_s, self._store.unsaved)
+        if log is not None:
             self._log_task.run_unless_busy()
             if self._log_task.is_blocked:
                 log.report_blocked_write()

@@ -86,6 +86,8 @@ class Components:
         log_path = b"" if dependencies.decision_log is None else bytes(dependencies.decision_log.path)
         if log_path != (saved.decode_section(Section.DECISION_LOG_PATH, bytes) or b""):
             self.unsaved.put_section(Section.DECISION_LOG_PATH, log_path)
+        if dependencies.decision_log is not None:
+            dependencies.decision_log.load_state(saved)
         self.timeline = Timeline(clock, saved)
         self.start_s = self.timeline.get_elapsed_s()
         """The origin of the grid of snapshots. The rest of the start takes a time that depends on outcomes."""
@@ -118,6 +120,7 @@ class Components:
         self.decider = Decider(
             store_id=config.store_id,
             catalogue=config.catalogue,
+            time_zone=config.time_zone,
             view=view,
             planner=dependencies.create_planner(saved.decode_section(Section.PLAN, bytes)),
             timeline=self.timeline,

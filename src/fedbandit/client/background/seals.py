@@ -19,7 +19,8 @@ def advance_plan(store: Components, committer: Committer, now_s: float) -> bool:
     lag_s, is_incomplete = 0.0, False
     if (terminals := store.dependencies.terminals) is not None:
         if not store.decider.unsealed_count:
-            terminals.forget_missing_terminals()
+            terminals.forget_temporary_terminals()
+            can_save &= not terminals.has_missing_terminals()
         is_incomplete = terminals.has_missing_terminals()  # A terminal can return just after the lag is read.
         lag_s = terminals.get_report_lag_s() * store.timeline.clock.scale
         is_incomplete |= terminals.has_missing_terminals()

@@ -12,11 +12,12 @@ def build_status(store: Components, acknowledged_sequence: int, storage_error: s
     accountant, view = store.accountant, store.decider.view
     reached_limit, traffic = accountant.find_reached_limit(store.decider.plan_cost), store.decider.traffic
     decision_log = store.dependencies.decision_log
-    timeline = store.timeline
+    timeline, terminals = store.timeline, store.dependencies.terminals
     errors = (
         storage_error or store.dependencies.journal.error,
         store.synchronizer.last_error,
         accountant.error,
+        None if terminals is None or store.decider.unsealed_count else terminals.describe_missing_terminals(),
         None if view is None else view.model_error,
         store.dependencies.blocklist.error,
         *store.decider.describe_withholding(),

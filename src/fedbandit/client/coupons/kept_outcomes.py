@@ -40,6 +40,9 @@ class KeptOutcomes:
     def __len__(self) -> int:
         return len(self._outcomes)
 
+    def is_not_redeemed(self, coupon_code: str) -> bool:
+        return coupon_code in self._outcomes and not self._outcomes[coupon_code].redeemed
+
     def list_outcomes(self) -> list[KeptOutcome]:
         return list(self._outcomes.values())
 

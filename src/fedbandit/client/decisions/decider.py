@@ -115,6 +115,7 @@ class Decider:
         *,
         store_id: str,
         catalogue: Catalogue,
+        time_zone: str,
         view: DecodedView | None,
         planner: StorePlanner,
         timeline: Timeline,
@@ -173,7 +174,7 @@ class Decider:
         self.max_receipt_offer_count = 1
         self._shared = SharedDecisions(saved, is_unsealed=is_original)
         self._open.campaign_offset_s = timeline.saved_offset_s
-        self._set_time_zone()
+        self._set_time_zone(time_zone if view is None else view.profile.time_zone)
         self._count_earlier_outcomes()
         self._replay_events()
         self._update_offers(timeline.get_campaign_s())
@@ -283,6 +284,12 @@ class Decider:
             age_s = 0.0 if time_s is None else self._compute_age_s(time_s)
             return self._import_decision(decision, self._timeline.get_elapsed_s(), age_s, is_provisional)
 
+    def is_not_redeemed(self, reference: str) -> bool:
+        if (coupon := Coupon.parse_reference(reference)) is None:
+            return False
+        with self._lock:
+            return self._open.is_not_redeemed(coupon.decision_id) or self._kept.is_not_redeemed(coupon.code)
+
     def get_ranking(self) -> list[RankedOffer]:
         self._refresh_learner()
         return self._rank_offers()
@@ -342,7 +349,7 @@ class Decider:
     def set_view(self, view: DecodedView) -> None:
         with self._lock:
             self.view, self._timeline.missing_s = view, 0.0
-            self._set_time_zone()
+            self._set_time_zone(view.profile.time_zone)
             self._apply_offers()
         self._refresh_learner()
 
@@ -692,8 +699,8 @@ class Decider:
     def _get_profile(self) -> StoreProfile:
         return EMPTY_PROFILE if self.view is None else self.view.profile
 
-    def _set_time_zone(self) -> None:
-        self._open.totals.set_time_zone(load_time_zone(self._get_profile().time_zone) or UTC)
+    def _set_time_zone(self, name: str) -> None:
+        self._open.totals.set_time_zone(load_time_zone(name) or UTC)
 
     def _get_catalogue(self) -> Catalogue:
         return self._initial_catalogue if self.view is None else self.view.catalogue

@@ -8,14 +8,15 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.client.arguments import JSON_ENCODER
-from fedbandit.client.storage.records import Section
+from fedbandit.client.storage.records import Records, Section
 from fedbandit.client.storage.saved_state import read_saved_state
 from fedbandit.protocol.limits import NO_MATCH_LEVEL
 
 MAX_BUFFERED_EVENT_COUNT = 1_000_000
 MAX_UNWRITTEN_BYTES = 64 * 1024 * 1024
+MAX_SEARCHED_BYTES = 2**30
 TAIL_SLACK_BYTES = 256 * 1024
-"""For the lines that a start does not replay: checkouts without an offer, and events after the journal's last write."""
+"""For a file that was rotated after the last snapshot. It covers the lines that a start does not replay."""
 
 
 class _DecisionEvent(msgspec.Struct, tag_field="event", tag="decision", gc=False):
@@ -55,6 +56,17 @@ class DecisionLog:
         self._unwritten = bytearray()
         self._dropped_count = 0
         self.error: str | None = None
+        self._size = self._saved_size = self._loaded_size = 0
+        """The file's size after the last write, in the last snapshot, and in the state that the start has loaded."""
+
+    def load_state(self, saved: Records) -> None:
+        self._size = self._saved_size = self._loaded_size = saved.decode_section(Section.DECISION_LOG_SIZE, int) or 0
+
+    def save_state(self, unsaved: Records) -> None:
+        """Call it before a snapshot. The lines of later events then follow the saved size."""
+        if (size := self._size) != self._saved_size:
+            unsaved.put_section(Section.DECISION_LOG_SIZE, size)
+            self._saved_size = size
 
     def add_decision(
         self,
@@ -105,21 +117,22 @@ class DecisionLog:
 
     def _remove_logged_events(self, events: list[_Event]) -> list[_Event]:
         """A pipe has size 0 and is not read. Like a rotated or unreadable file, it gets every event."""
-        logged = set()
+        unlogged = {(type(each), each.decision_id) for each in events}
         with suppress(OSError):
             if size := self.path.stat().st_size:
                 with self.path.open("rb") as file:
-                    file.seek(max(0, size - 2 * len(JSON_ENCODER.encode_lines(events)) - TAIL_SLACK_BYTES))
+                    tail_start = size - 2 * len(JSON_ENCODER.encode_lines(events)) - TAIL_SLACK_BYTES
+                    file.seek(max(0, min(tail_start, max(self._loaded_size, size - MAX_SEARCHED_BYTES))))
                     for line in file:
                         with suppress(msgspec.DecodeError, UnicodeDecodeError):  # A partial line.
                             event = _DECODER.decode(line)
-                            logged.add((type(event), event.decision_id))
-        return [each for each in events if (type(each), each.decision_id) not in logged]
+                            unlogged.discard((type(event), event.decision_id))
+        return [each for each in events if (type(each), each.decision_id) in unlogged]
 
     def _append_unwritten(self) -> None:
         """Open the file for each write, so that it can be rotated. Read access would keep a pipe from breaking."""
         descriptor = os.open(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
-        written_count = 0
+        size = written_count = 0
         try:
             size = os.fstat(descriptor).st_size
             if size and self._read_byte(size - 1) != b"\n":  # A power cut can leave a partial line.
@@ -132,6 +145,7 @@ class DecisionLog:
                 with suppress(OSError):  # The next write ends the partial line.
                     os.ftruncate(descriptor, size + complete_count)
             del self._unwritten[:complete_count]
+            self._size = size + complete_count
             os.close(descriptor)
 
     def _read_byte(self, offset: int) -> bytes:

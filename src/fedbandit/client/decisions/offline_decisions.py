@@ -24,8 +24,7 @@ class OfflineDecision(NamedTuple):
 
     @classmethod
     def parse_id(cls, decision_id: str) -> Self | None:
-        """Ignore the line ending that a scanner appends."""
-        match = _ID_PATTERN.fullmatch(decision_id.rstrip("\r\n\t"))
+        match = _ID_PATTERN.fullmatch(decision_id)
         return None if match is None else cls(match[1], int(match[2]), match[4], int(match[3] or NO_MATCH_LEVEL))
 
 

@@ -199,6 +199,12 @@ class OpenDecisions:
         self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
 
+    def is_not_redeemed(self, decision_id: str) -> bool:
+        """Return whether the decision, which `Coupon.decision_id` names, has that outcome."""
+        prefix, _, index_text = decision_id.partition("-")
+        block, index = self._blocks.get(prefix), int(index_text)
+        return block is not None and index < len(block.states) and block.states[index] == NOT_REDEEMED
+
     def withdraw_decision(self, decision_id: str, day: int = 0) -> bool:
         """Forget an unserved decision of `add_checkout`. Return False if it is evicted or has an outcome."""
         prefix, _, index_text = decision_id.partition("-")

@@ -140,7 +140,11 @@ class HttpsConnection:
     def _connect_tcp(self, addresses: list[Any], address_timeout_s: float) -> Steps[socket.socket]:
         codes: list[int] = []
         for family, kind, protocol, _, address in addresses:
-            self.socket = connection = socket.socket(family, kind, protocol)
+            try:
+                self.socket = connection = socket.socket(family, kind, protocol)
+            except OSError as error:  # Such as an IPv6 address on a kernel without IPv6.
+                codes.append(error.errno or errno.EAFNOSUPPORT)
+                continue
             self.events = select.POLLOUT
             _set_socket_options(connection)
             yield Progress(Stage.CONNECTING)
@@ -156,7 +160,8 @@ class HttpsConnection:
                 return connection
             connection.close()
             codes.append(code)
-        raise OSError(codes[0], os.strerror(codes[0]))
+        code = next((each for each in codes if each != errno.EAFNOSUPPORT), codes[0])
+        raise OSError(code, os.strerror(code))
 
     def _open_tunnel(self, connection: socket.socket, proxy: SplitResult, authority: str) -> Steps[None]:
         head = f"CONNECT {authority} HTTP/1.1\r\nHost: {authority}\r\n"

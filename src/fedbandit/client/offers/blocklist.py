@@ -10,6 +10,8 @@ import unicodedata
 from collections.abc import Collection
 from pathlib import Path
 
+from fedbandit.protocol.files import has_file, is_link
+
 FILE_NAME = "blocklist.txt"
 MAX_FILE_BYTES = 1024 * 1024
 _NOT_PRINTABLE_ASCII = re.compile("[^!-~]")
@@ -63,7 +65,7 @@ class Blocklist:
         except (FileNotFoundError, NotADirectoryError):
             # A directory that was never seen to hold a list may be a deleted state directory, which withholds nothing.
             paths = [self.path] if self._content == b"" else [self.path, *self.path.parents]
-            if link := next((each for each in paths if each.is_symlink() and not each.exists()), None):
+            if link := next((each for each in paths if is_link(each) and not has_file(each)), None):
                 raise OSError(f"the target of the symbolic link {link} is missing") from None
             return b""
 

@@ -23,7 +23,7 @@ from fedbandit.client.storage.log_link import LogLink
 from fedbandit.client.storage.migrations import FORMAT_VERSION, list_new_tables
 from fedbandit.client.storage.records import Records, Table
 from fedbandit.protocol.errors import ConfigurationError, StorageError
-from fedbandit.protocol.files import sync_file, write_atomically
+from fedbandit.protocol.files import has_file, is_link, sync_file, write_atomically
 
 FILE_NAME = "store.sqlite3"
 _LOST_INODE = -1
@@ -82,7 +82,7 @@ class Database:
                     self._lock_directory()
                     self._was_locked_at_start = True
             self._check_inode()
-            if self._inode is None and not self._path.is_symlink():
+            if self._inode is None and not is_link(self._path):
                 return Records()
             if self._was_locked_at_start and self._connection is None:
                 self._log_link.recover_log()
@@ -285,7 +285,7 @@ class Database:
 
     def _connect(self) -> sqlite3.Connection:
         if not self._was_locked_at_start:
-            if self._path.exists():
+            if has_file(self._path):
                 raise OSError("the state directory was not locked when the store started; restart the store")
             if self._lock_descriptor is None:
                 self._lock_directory()
@@ -321,7 +321,7 @@ class Database:
         if self._connection is not None:
             self._connection.close()
             with suppress(*_DISK_ERRORS):  # Reading a missing file would create it.
-                if self._path.exists() and self._read_number_once(ReadMode.WITHOUT_LOG) >= self._committed_number:
+                if has_file(self._path) and self._read_number_once(ReadMode.WITHOUT_LOG) >= self._committed_number:
                     self._log_link.delete_link()
         for descriptor in (self._file_descriptor, self._log_descriptor):
             if descriptor is not None:

@@ -134,6 +134,10 @@ class EventJournal:
         with self._lock:
             return self._position + len(self.events)
 
+    def get_saved_position(self) -> int:
+        """Return the position up to which events survive a crash."""
+        return max(self._committed_position, self.written_position)
+
     def save_position(self, unsaved: Records) -> None:
         """Call it with each snapshot, while no event can be appended."""
         if (position := self.get_end_position()) != self.snapshot_position:

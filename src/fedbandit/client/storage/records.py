@@ -43,6 +43,7 @@ class Section(enum.IntEnum):
     LATEST_CATALOGUE = 60
     DECISION_LOG_PATH = 71
     """Of the last start, for `coupons import`."""
+    DECISION_LOG_SIZE = 72
     WINDOW_HISTORY = 83
     SNAPSHOT_NUMBER = 90
     JOURNAL_POSITION = 91

@@ -26,15 +26,22 @@ class SavedState(NamedTuple):
 
 def read_saved_state(directory: Path, tables: Collection[Table] = ()) -> SavedState:
     """Raises `StorageError`. The journal is read first, because a commit has every event that leaves it."""
-    path, overflow, journal_paths = directory / FILE_NAME, OverflowFile(directory), event_journal.list_paths(directory)
-    batches = [batch for each in journal_paths for batch in event_journal.read_batches(each)]
-    records = read_records(path, {Table.SECTIONS, *tables})
-    records.apply_changes(overflow.read_changes(records.snapshot_number))
-    # Data moves from each of these files to a later one, so this order misses none.
-    for each in (*journal_paths, overflow.path, resolve_log_paths(path)[0], path, directory):
+    batches = [batch for each in event_journal.list_paths(directory) for batch in event_journal.read_batches(each)]
+    records = read_records(directory / FILE_NAME, {Table.SECTIONS, *tables})
+    records.apply_changes(OverflowFile(directory).read_changes(records.snapshot_number))
+    sync_state(directory)
+    return SavedState(records, event_journal.select_events(batches, records)[0])
+
+
+def sync_state(directory: Path) -> None:
+    """Make durable what the store has written. Raises `StorageError`.
+
+    Data moves from each of these files to a later one, or to the database, which a checkpoint syncs.
+    """
+    log_path, _ = resolve_log_paths(directory / FILE_NAME)
+    for each in (*event_journal.list_paths(directory), OverflowFile(directory).path, log_path, directory):
         try:
             sync_directory(each) if each is directory else sync_file(each)
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.EROFS, errno.EINVAL):  # The last two: a read-only medium.
-                raise StorageError(f"cannot sync {each}, so a power cut could undo what was read: {error}") from error
-    return SavedState(records, event_journal.select_events(batches, records)[0])
+                raise StorageError(f"cannot sync {each}, so a power cut could undo its changes: {error}") from error

@@ -110,10 +110,12 @@ class AgentLink:
 
     def _refresh_ranking(self, connection: HTTPConnection, headers: dict[str, str] | None = None) -> api.Ranking:
         start_s, known = read_uptime_s(), self.dated_ranking.ranking
-        headers = (headers or {}) | {api.PAYLOADS_TAG_HEADER: known.payloads_tag}
+        headers = (headers or {}) | {
+            api.PAYLOADS_TAG_HEADER: known.payloads_tag,
+            api.RANKING_TAG_HEADER: known.ranking_tag,
+        }
         ranking = self._endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking, headers)
-        if ranking.payloads is None and ranking.payloads_tag:
-            ranking = replace(ranking, payloads=known.payloads)
+        ranking = ranking.restore_omitted(known)
         _check_version(ranking.view_version, known.view_version)
         _check_version(ranking.catalogue_version, known.catalogue_version)
         with self._ranking_lock:

@@ -32,6 +32,10 @@ class ReportQueue:
         return len(self._incoming) + self._end_number - self._unsent_number
 
     @property
+    def unsent_number(self) -> int:
+        return self._unsent_number
+
+    @property
     def unwritten_count(self) -> int:
         """The number of reports that a crash of the agent could lose."""
         return len(self._incoming) + self._end_number - max(self._written_number, self._retained_number)

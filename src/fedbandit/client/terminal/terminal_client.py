@@ -7,6 +7,7 @@ Invariants:
 """
 
 import functools
+import hashlib
 import ipaddress
 import itertools
 import math
@@ -43,7 +44,7 @@ from fedbandit.client.terminal.report_queue import ReportQueue
 from fedbandit.client.terminal.report_sender import ReportSender
 from fedbandit.client.terminal.terminal_state import EMPTY_RANKING, TerminalStateFile
 from fedbandit.protocol.clock import read_uptime_s
-from fedbandit.protocol.errors import ConfigurationError, InputError, StorageError
+from fedbandit.protocol.errors import ConfigurationError, StorageError
 from fedbandit.protocol.limits import MAX_ID_LENGTH, MAX_OFFER_COUNT
 
 DEFAULT_TIMEOUT_S = 0.05
@@ -58,6 +59,8 @@ STORAGE_CLOSE_TIMEOUT_S = 30.0
 MAX_ELIGIBLE_BYTES = api.MAX_BODY_BYTES * 7 // 8
 MAX_LISTED_BYTES = api.MAX_BODY_BYTES * 15 // 16
 """Of the eligible offers together with the match levels."""
+MAX_SENT_KEY_LENGTH = 10_000
+"""It fits in the rest of a request. A longer key, or one that is not valid Unicode, is sent as its digest."""
 
 
 class TerminalStatus(msgspec.Struct, frozen=True):
@@ -105,7 +108,9 @@ class TerminalClient:
         """A ranking, and the uptime until which decisions wait for it to be saved."""
         self._is_closed = False
         ranking = DatedRanking.restore_ranking(saved)
-        self._link = AgentLink(self._endpoint, self._terminal_id, ranking, self._queue, timeout_s, self._wake_tasks)
+        is_id_saved = self._state_file is not None and self._state_file.error is None
+        sent_id = f"saved-{self._terminal_id}" if is_id_saved else self._terminal_id
+        self._link = AgentLink(self._endpoint, sent_id, ranking, self._queue, timeout_s, self._wake_tasks)
         close_file = None if self._state_file is None else self._state_file.close
         self._storage_task = BackgroundTask("terminal-storage", self._save_state, DISK_STALL_TIMEOUT_S, close_file)
         self._blocklist_task = BackgroundTask("terminal-blocklist", self._reload_blocklist, DISK_STALL_TIMEOUT_S)
@@ -159,11 +164,12 @@ class TerminalClient:
         check_outcome(decision_id, redeemed)
         if decision_id is None:
             return OutcomeResult.UNKNOWN
-        if not _is_valid_id(decision_id, api.MAX_DECISION_ID_LENGTH):
-            raise InputError(f"decision_id must be the ID of a decision, not {decision_id!r:.200}")
-        coupon, store_tag = Coupon.parse_reference(decision_id), self._link.dated_ranking.ranking.store_tag
-        if coupon is None and not DECISION_ID_PATTERN.fullmatch(decision_id):
+        decision_id, store_tag = decision_id.strip(), self._link.dated_ranking.ranking.store_tag
+        coupon, is_valid = Coupon.parse_reference(decision_id), _is_valid_id(decision_id, api.MAX_DECISION_ID_LENGTH)
+        if coupon is None and not (is_valid and DECISION_ID_PATTERN.fullmatch(decision_id)):
             return OutcomeResult.UNKNOWN
+        if coupon is not None and not is_valid:
+            decision_id = coupon.code
         time_s = self._link.dated_ranking.estimate_time_s()
         self._queue.add_report(api.Report(str(decision_id), bool(redeemed), time_s))
         self._check_open()  # A concurrent `close` may have missed the report.
@@ -190,6 +196,8 @@ class TerminalClient:
             return
         self._is_closed = True
         self._process.cancel_exit_hook()
+        if self._state_file is not None:
+            self._state_file.is_closing = True
         self._storage_task.request_step()
         end_s = read_uptime_s() + NETWORK_CLOSE_TIMEOUT_S
         self._network_task.stop_thread(0.0)  # The departure must not wait for the reports.
@@ -227,7 +235,9 @@ class TerminalClient:
         if levels is not None:
             max_bytes = MAX_LISTED_BYTES - len(JSON_ENCODER.encode(offer_ids))
             levels = {str(each): levels[each] for each in self._list_valid_ids(levels, max_bytes, len(":0,"))}
-        fields = (offer_ids, checkout.customer_key, bool(checkout.is_private), levels)
+        if (key := checkout.customer_key) is not None and not _is_valid_id(key, MAX_SENT_KEY_LENGTH):
+            key = f"sha256:{hashlib.sha256(key.encode('utf-16-le', 'surrogatepass')).hexdigest()}"
+        fields = (offer_ids, key, bool(checkout.is_private), levels)
         return api.Checkout(*fields) if count is None else api.ReceiptCheckout(*fields, count=count)
 
     def _list_valid_ids(self, offer_ids: Iterable[str], max_bytes: int, added_bytes: int) -> list[str]:

@@ -7,20 +7,24 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fedbandit.client.agent import api
 from fedbandit.client.storage.migrations import extract_terminal_reports
 from fedbandit.client.terminal.report_queue import ReportQueue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ConfigurationError, ProtocolError
+from fedbandit.protocol.files import has_file
 
-RANKING_SAVE_INTERVAL_S = 60.0
-"""For a ranking whose only change is in its durations or its `level_ranks`."""
+RANKING_SAVE_INTERVAL_S, RANKING_SAVE_S_PER_OFFER = 60.0, 0.5
+"""For a ranking whose only change is in its durations or its order. The longer interval bounds the bytes written."""
 LOAD_RETRY_DELAYS_S = (0.05, 0.25)
 
 _WRITE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR_WRITE)
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA secure_delete = ON;
+PRAGMA journal_size_limit = 0;
 BEGIN EXCLUSIVE;
 CREATE TABLE IF NOT EXISTS terminal (state BLOB);
 CREATE TABLE IF NOT EXISTS reports (number INTEGER PRIMARY KEY, report BLOB);
@@ -31,22 +35,24 @@ COMMIT;
 class SavedRanking(msgspec.Struct, frozen=True):
     ranking: api.Ranking
     ranking_unix_time_s: float
-    format_version: Literal[1, 2, 3] = 3
+    format_version: Literal[1, 2, 3, 4] = 4
     measured_age_s: float = 0.0
     """The part of the ranking's age that terminals measured while they ran, up to this save."""
     terminal_id: Annotated[str, msgspec.Meta(pattern=rf"\A{api.TERMINAL_ID_PATTERN.pattern}\Z")] | None = None
 
     def is_equivalent(self, other: "SavedRanking") -> bool:
-        """Ignore the durations in the ranking, which change at every refresh. A changed end is a new revision."""
+        """Ignore the durations and the order, which change at every refresh. A changed end is a new revision."""
+        interval_s = max(RANKING_SAVE_INTERVAL_S, RANKING_SAVE_S_PER_OFFER * len(self.ranking.offers))
         return (
-            abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < RANKING_SAVE_INTERVAL_S
-            and self.measured_age_s - other.measured_age_s < RANKING_SAVE_INTERVAL_S
+            abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < interval_s
+            and self.measured_age_s - other.measured_age_s < interval_s
             and (self.format_version, self.terminal_id) == (other.format_version, other.terminal_id)
             and (self.ranking.store_tag, self.ranking.is_local) == (other.ranking.store_tag, other.ranking.is_local)
             and self.ranking.has_same_revision(other.ranking)
+            and self.ranking.recall_version == other.ranking.recall_version
             and self.ranking.payloads_tag == other.ranking.payloads_tag
             and self.ranking.has_same_limits(other.ranking)
-            and [offer.offer_id for offer in self.ranking.offers] == [offer.offer_id for offer in other.ranking.offers]
+            and {offer.offer_id for offer in self.ranking.offers} == {offer.offer_id for offer in other.ranking.offers}
         )
 
 
@@ -63,6 +69,8 @@ class TerminalStateFile:
         self.error: str | None = None
         self._path = path.absolute()
         self._saved_numbers = range(0)
+        self.is_closing = False
+        """Any thread may set it. No report is deferred after that."""
         self._is_writable = True
         self._inode: int | None = None
         try:
@@ -86,7 +94,8 @@ class TerminalStateFile:
         if not self._is_writable or not self._check_inode():
             return
         numbers, new_reports = self.queue.get_changes(self._saved_numbers)
-        if self.error is None and numbers == self._saved_numbers and ranking.is_equivalent(self.ranking):
+        is_ranking_saved = ranking.is_equivalent(self.ranking)
+        if self.error is None and is_ranking_saved and self._can_defer(numbers, new_reports):
             return
         try:
             if self.error is not None:  # A connection that was opened on a read-only disk stays read-only.
@@ -94,10 +103,10 @@ class TerminalStateFile:
                 self._connection = self._open_connection()
                 self._connection.executescript(_SCHEMA)
             with self._connection as connection:
-                if ranking.is_equivalent(self.ranking):
+                if is_ranking_saved:
                     ranking = self.ranking
                 else:
-                    connection.execute("REPLACE INTO terminal (rowid, state) VALUES (1, ?)", [encode_message(ranking)])
+                    self._write_ranking(ranking)
                 connection.execute("DELETE FROM reports WHERE number < ?", [numbers.start])
                 rows = ((number, encode_message(report)) for number, report in new_reports.items())
                 connection.executemany("REPLACE INTO reports VALUES (?, ?)", rows)
@@ -108,6 +117,26 @@ class TerminalStateFile:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _can_defer(self, numbers: range, new_reports: dict[int, api.Report]) -> bool:
+        """A commit writes 20 kB. An outcome that is no redemption is worth that only if the agent has not taken it."""
+        if self._saved_numbers and self._saved_numbers.start < numbers.start:
+            return False
+        sent_number = 0 if self.is_closing else self.queue.unsent_number
+        return all(report.redeemed is False and number < sent_number for number, report in new_reports.items())
+
+    def _write_ranking(self, saved: SavedRanking) -> None:
+        """The payloads are large and rarely change, so they have their own row."""
+        rows: dict[int, object] = {1: replace(saved, ranking=replace(saved.ranking, payloads=None))}
+        if (saved.ranking.payloads, saved.format_version) != (
+            self.ranking.ranking.payloads,
+            self.ranking.format_version,
+        ):
+            rows[2] = saved.ranking.payloads or {}
+        for row_id, record in rows.items():
+            self._connection.execute(
+                "REPLACE INTO terminal (rowid, state) VALUES (?, ?)", [row_id, encode_message(record)]
+            )
 
     def _check_inode(self) -> bool:
         """Writes to an unlinked file succeed but are lost. A deleted file is written anew, but not a replaced one."""
@@ -123,7 +152,7 @@ class TerminalStateFile:
         return False
 
     def _open_connection(self) -> sqlite3.Connection:
-        if not self._path.exists():  # Closing a second descriptor would release this process's lock on the file.
+        if not has_file(self._path):  # Closing a second descriptor would release this process's lock on the file.
             self._path.touch(mode=0o600)
         self._inode = self._path.stat().st_ino
         return sqlite3.connect(self._path, timeout=0, check_same_thread=False)
@@ -148,8 +177,13 @@ class TerminalStateFile:
     def _load_state(self) -> None:
         self._connection.executescript(_SCHEMA)
         old_reports = []
-        if row := self._connection.execute("SELECT CAST(state AS BLOB) FROM terminal").fetchone():
-            self.ranking, old_reports = decode_message(row[0], SavedRanking), extract_terminal_reports(row[0])
+        bodies = [
+            body for (body,) in self._connection.execute("SELECT CAST(state AS BLOB) FROM terminal ORDER BY rowid")
+        ]
+        if bodies:
+            saved, old_reports = decode_message(bodies[0], SavedRanking), extract_terminal_reports(bodies[0])
+            payloads = decode_message(bodies[1], dict[str, str]) if bodies[1:] else saved.ranking.payloads
+            self.ranking = replace(saved, ranking=replace(saved.ranking, payloads=payloads))
         rows = self._connection.execute("SELECT number, CAST(report AS BLOB) FROM reports ORDER BY number").fetchall()
         self._saved_numbers = range(rows[0][0], rows[0][0] + len(rows)) if rows else range(0)
         reports = [decode_message(report, api.Report) for _, report in rows]

@@ -1,0 +1,91 @@
+"""Terminals poll a large ranking without building, receiving or saving it again."""
+
+import json
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from fedbandit.client.agent import api, ranking_cache
+from fedbandit.client.results import RankedOffer, SaveProgress
+from fedbandit.client.terminal.terminal_state import EMPTY_RANKING, SavedRanking, TerminalStateFile
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
+from fedbandit.protocol.catalogue import Offer
+from tests.client import test_terminal_faults
+from tests.client.test_terminal_faults import run_javascript
+from tests.client.test_three_clients import needs_node
+
+agent = test_terminal_faults.agent
+
+
+@pytest.fixture(autouse=True)
+def keep_rankings(monkeypatch):
+    monkeypatch.setattr(ranking_cache, "MAX_AGE_S_PER_OFFER", 1_000.0)
+
+
+def list_ends_s(offers):
+    return {each.offer_id: each.ends_in_s and round(each.ends_in_s, 3) for each in offers}
+
+
+def test_cached_ranking_has_the_current_offers_and_ends(store):
+    offers = Offer("apple", end_s=store.clock.true_s + 900), Offer("bread", max_view_age_s=300.0)
+    store.coordinator.apply_change(UpsertOffers(offers))
+    store.skip_time(61)
+    cache, known, unchanged_flags = ranking_cache.RankingCache(), EMPTY_RANKING.ranking, []
+    for action in ("wait", "wait", "confirm view", "wait", "pause", "wait"):
+        if action == "pause":
+            store.coordinator.apply_change(UpdateOffers(("cheese",), is_paused=True))
+        store.clock.advance_time(5) if action == "wait" else store.skip_time(61)
+        reply, _ = cache.get_ranking(store.client, known.ranking_tag)
+        known, expected = reply.restore_omitted(known), list_ends_s(store.client.get_ranking())
+        assert list_ends_s(known.offers) == list_ends_s(cache.get_ranking(store.client, None)[0].offers) == expected
+        assert len(known.level_ranks) == len(expected)
+        unchanged_flags.append(reply.is_unchanged and not reply.offers)
+    assert unchanged_flags == [False, True, False, True, False, True]
+
+
+@needs_node
+def test_node_terminal_keeps_its_offers_after_an_unchanged_reply(store, agent, tmp_path):
+    tags = []
+    agent.on_request = lambda handler: tags.append(handler.fields.get(api.RANKING_TAG_HEADER.lower()))
+    script = """
+await terminal.synchronizeAgent();
+terminal.isConnected = false;
+console.log(JSON.stringify(await terminal.selectOffer()));
+"""
+    assert json.loads(run_javascript(agent, tmp_path, script))["decision_id"].startswith("t")
+    assert agent.rankings.get_ranking(store.client, None)[0].ranking_tag in tags
+
+
+def test_terminal_saves_neither_a_new_order_nor_unchanged_payloads(tmp_path):
+    offers = [RankedOffer(f"offer-{index}", None) for index in range(600)]
+    payloads = {each.offer_id: each.offer_id * 100 for each in offers}
+    ranking, file = api.Ranking(offers, None, None, payloads=payloads), TerminalStateFile(tmp_path / "state")
+    byte_counts = []
+    for saved in (ranking, replace(ranking, offers=offers[::-1]), replace(ranking, offers_revision=("agent", 2))):
+        start_bytes = psutil.Process().io_counters().write_chars
+        file.save_state(SavedRanking(saved, 0.0))
+        byte_counts.append(psutil.Process().io_counters().write_chars - start_bytes)
+    file.close()
+    assert byte_counts[0] > 500_000 and byte_counts[1] < 4_096 and 4_096 < byte_counts[2] < 100_000
+    file = TerminalStateFile(tmp_path / "state")
+    assert file.ranking.ranking == saved
+    file.close()
+
+
+@pytest.mark.parametrize("cause", ["redemption", "restart of the agent", "close"])
+def test_delivered_outcome_without_a_redemption_is_saved_only_with_a_cause(tmp_path, cause):
+    file = TerminalStateFile(path := tmp_path / "state")
+    file.queue.add_report(api.Report("not redeemed", False))
+    file.queue.mark_sent(file.queue.get_batch()[1], SaveProgress("agent"))
+    file.save_state(EMPTY_RANKING)
+    assert b"not redeemed" not in path.read_bytes()
+    if cause == "redemption":
+        file.queue.add_report(api.Report("other", True))
+        file.queue.mark_sent(file.queue.get_batch()[1], SaveProgress("agent"))
+    elif cause == "restart of the agent":
+        file.queue.confirm_deliveries(SaveProgress("other"))
+    file.is_closing = cause == "close"
+    file.save_state(EMPTY_RANKING)
+    file.close()
+    assert b"not redeemed" in path.read_bytes()

@@ -1,0 +1,249 @@
+"""One table of scenarios for `StoreClient`, `TerminalClient` and examples/terminal.mjs."""
+
+import json
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from fedbandit import TerminalClient
+from fedbandit.client.terminal.report_queue import MAX_QUEUED_REPORT_COUNT
+from fedbandit.client.terminal.terminal_state import TerminalStateFile
+from fedbandit.protocol.errors import InputError
+from tests.client import test_terminal_faults
+from tests.client.harness import OFFER_IDS
+from tests.client.test_agent import EXAMPLE_PATH
+from tests.client.test_terminal_faults import wait_for_delivery
+from tests.waiting import wait_until
+
+agent = test_terminal_faults.agent
+needs_node = pytest.mark.skipif(shutil.which("node") is None, reason="Node.js is not installed")
+NODE_PROGRAM = f"""
+import {{ createInterface }} from "node:readline";
+import {{ Terminal }} from "{EXAMPLE_PATH.as_uri()}";
+const [url, statePath] = process.argv.slice(1);
+const terminal = new Terminal({{ url, statePath, timeoutMs: 60000 }});
+terminal.recordOutcomes = (ids) => ids.forEach((each) => terminal.recordOutcome(each, true));
+terminal.getStatus = () => [terminal.isConnected, terminal.droppedReportCount];
+for await (const line of createInterface({{ input: process.stdin }})) {{
+  const [name, ...parameters] = JSON.parse(line);
+  try {{
+    console.log(JSON.stringify({{ result: await terminal[name](...parameters) }}));
+  }} catch (error) {{
+    console.log(JSON.stringify({{ error: error.name }}));
+  }}
+}}
+"""
+
+
+class StoreAdapter:
+    """Each adapter raises `InputError` for bad arguments. `record_outcome` returns whether the scan was taken."""
+
+    def __init__(self, store, agent, state_path, stack):
+        self.client = store.client
+
+    def select_offer(self, customer_key=None, match_levels=None):
+        decision = self.client.select_offer(customer_key=customer_key, match_levels=match_levels)
+        return decision.decision_id, decision.offer_id
+
+    def record_outcome(self, scan, redeemed=True):
+        return self.client.record_outcome(scan, redeemed) != "unknown"
+
+    def synchronize_state(self):
+        self.client._engine.store.poll_blocklist()  # A step would also find that the database's directory is gone.
+
+    def deliver_reports(self):
+        pass
+
+
+class PythonAdapter(StoreAdapter):
+    def __init__(self, store, agent, state_path, stack):
+        self.client = stack.enter_context(TerminalClient(agent.url, state_path=state_path, timeout_s=60))
+        self.deliver_reports()
+
+    def synchronize_state(self):
+        self.client._blocklist_task.wait_for_step(60)
+
+    def deliver_reports(self):
+        wait_for_delivery(self.client)
+
+
+class NodeAdapter:
+    def __init__(self, store, agent, state_path, stack):
+        command = ["node", "--input-type=module", "--eval", NODE_PROGRAM, agent.url, state_path]
+        self.process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        stack.callback(self.process.kill)
+        wait_until(lambda: self.synchronize_state() or agent.is_down or self.call_method("getStatus")[0])
+
+    def call_method(self, *arguments):
+        self.process.stdin.write(f"{json.dumps(arguments)}\n".encode())
+        self.process.stdin.flush()
+        if (reply := json.loads(self.process.stdout.readline())).get("error") == "TypeError":
+            raise InputError(arguments[0])
+        assert "error" not in reply
+        return reply.get("result")
+
+    def select_offer(self, customer_key=None, match_levels=None):
+        decision = self.call_method("selectOffer", customer_key, match_levels)
+        return decision["decision_id"], decision["offer_id"]
+
+    def record_outcome(self, scan, redeemed=True):
+        return self.call_method("recordOutcome", scan, redeemed)
+
+    def synchronize_state(self):
+        self.call_method("synchronizeAgent")
+
+    def deliver_reports(self):
+        self.call_method("close")
+
+
+@pytest.fixture
+def start_client(store, agent, tmp_path):
+    with ExitStack() as stack:
+        yield lambda adapter_class: adapter_class(store, agent, tmp_path / "terminal", stack)
+
+
+@pytest.fixture(params=[StoreAdapter, PythonAdapter, pytest.param(NodeAdapter, marks=needs_node)])
+def client(request, start_client):
+    return start_client(request.param)
+
+
+def assert_connected(client):
+    assert not client.select_offer()[0].startswith("t")
+
+
+SCANS = [
+    (lambda decision: decision.decision_id, True),
+    (lambda decision: f"{decision.decision_id}\r\n", True),
+    (lambda decision: f" {decision.coupon_code.lower()}\r", True),
+    (lambda decision: "   -   ".join(decision.coupon_code), True),
+    (lambda decision: decision.coupon_code[:-1], False),
+    (lambda decision: decision.coupon_code[:-1] + "01"[decision.coupon_code[-1] == "0"], False),
+    (lambda decision: f"{decision.coupon_code}\udcff", False),
+    (lambda decision: f"https://example.com/{'x' * 150}", False),
+    (lambda decision: "x" * 2_000_000, False),
+    (lambda decision: "\N{GRAPES}" * 20, False),
+    (lambda decision: "\0", False),
+    (lambda decision: "", False),
+    (lambda decision: None, False),
+]
+
+
+def test_scans(store, client):
+    decisions = [store.client.select_offer() for _ in SCANS]
+    expected = [is_valid for _, is_valid in SCANS]
+    assert [client.record_outcome(scan(each)) for each, (scan, _) in zip(decisions, SCANS, strict=True)] == expected
+    assert_connected(client)
+    client.deliver_reports()
+    assert [store.client.record_outcome(each.decision_id, True) == "duplicate" for each in decisions] == expected
+
+
+def test_odd_keys_and_levels_are_decided_by_the_store(store, client):
+    arguments = [(key, None) for key in ("card\udcff", "\ud800", "\0\r\n", "\N{GRAPES}", "\x01" * 2_000_000)]
+    arguments += [("card", {"\udcff": 1, "x" * 2_000_000: 2, "apple": 3}), ("card", {})]
+    assert not any(client.select_offer(*each)[0].startswith("t") for each in arguments)
+    assert store.status.decision_count == len(arguments)
+
+
+def test_bad_arguments_raise_and_change_nothing(store, client):
+    for arguments in [("",), (7,), ("card", {"apple": 8}), ("card", {"apple": 1.5}), ("card", ["apple"])]:
+        with pytest.raises(InputError):
+            client.select_offer(*arguments)
+    for arguments in [(7, True), ("0123456789abcdef-7", "yes"), ("0123456789abcdef-7", None)]:
+        with pytest.raises(InputError):
+            client.record_outcome(*arguments)
+    assert store.status.decision_count == 0
+    assert_connected(client)
+
+
+def replace_with_directory(path):
+    path.unlink()
+    path.mkdir()
+
+
+def link_missing_file(path):
+    path.unlink()
+    path.symlink_to(path.with_name("missing"))
+
+
+def link_missing_directory(path):
+    path.parent.rename(path.parent.with_name("unmounted"))
+    path.parent.symlink_to(path.parent.with_name("missing"))
+
+
+BLOCKLIST_CHANGES = {
+    "line endings": (lambda path: path.write_bytes(b"\xef\xbb\xbfapple \r\nbread"), {"cheese"}),
+    "deleted": (lambda path: path.unlink(), set(OFFER_IDS)),
+    "UTF-16": (lambda path: path.write_text("\n".join(OFFER_IDS), encoding="utf-16"), {None}),
+    "too large": (lambda path: path.write_bytes(b"\n" * (2**20 + 1)), {None}),
+    "directory": (replace_with_directory, {None}),
+    "missing target": (link_missing_file, {None}),
+    "missing target of the directory": (link_missing_directory, {None}),
+}
+
+
+@pytest.mark.parametrize(("change_file", "expected"), BLOCKLIST_CHANGES.values(), ids=BLOCKLIST_CHANGES)
+def test_blocklist_without_the_agent(store, agent, client, change_file, expected):
+    (path := store.directory / "blocklist.txt").write_text("\n".join(OFFER_IDS))
+    agent.is_down = True
+    client.synchronize_state()
+    wait_until(lambda: client.select_offer()[1] is None)
+    change_file(path)
+    for _ in range(2):
+        client.synchronize_state()
+        assert client.select_offer()[1] in expected
+    if path.parent.is_symlink():
+        path.parent.unlink()
+        path.parent.with_name("unmounted").rename(path.parent)
+
+
+def list_report_ids(count):
+    return [f"0123456789abcdef-{index}" for index in range(count)]
+
+
+def test_full_queue_of_the_python_terminal_drops_the_oldest_reports(agent, start_client, tmp_path):
+    terminal, ids = start_client(PythonAdapter).client, list_report_ids(MAX_QUEUED_REPORT_COUNT + 100)
+    agent.is_down = True
+    for each in ids:
+        terminal.record_outcome(each, True)
+    wait_until(lambda: "dropped 100 reports" in terminal.get_status().last_error)
+    terminal.close()
+    file = TerminalStateFile(tmp_path / "terminal")
+    assert [each.decision_id for each in file.queue.get_batch(len(ids))[0]] == ids[100:]
+    file.close()
+
+
+@needs_node
+def test_full_queue_of_the_node_terminal_drops_the_oldest_reports(agent, start_client, tmp_path):
+    """A save appends only the new reports, and a restart ignores an incomplete last line."""
+    first, ids, path = start_client(NodeAdapter), list_report_ids(MAX_QUEUED_REPORT_COUNT + 100), tmp_path / "terminal"
+    agent.is_down, contents = True, []
+    for added in (ids[:-200], ids[-200:], []):
+        first.call_method("recordOutcomes", added)
+        assert first.call_method("saveState")
+        contents.append(path.read_bytes())
+    assert first.call_method("getStatus")[1] == 100
+    assert contents[2] == contents[1] and contents[1].startswith(contents[0])
+    assert len(contents[1]) - len(contents[0]) < 30_000
+    path.write_bytes(contents[1] + b'{"reports": [{"deci')
+    assert start_client(NodeAdapter).call_method("saveState")
+    assert [each["decision_id"] for each in json.loads(path.read_bytes())["reports"]] == ids[100:]
+
+
+@needs_node
+def test_node_terminal_decides_while_nobody_reads_its_errors(agent, tmp_path):
+    program = f"""
+import fs from "node:fs";
+import {{ Terminal }} from "{EXAMPLE_PATH.as_uri()}";
+for (let index = 0; index < 300; index++) {{
+  await new Terminal({{ statePath: `/dev/null/${{"x".repeat(1000)}}${{index}}` }}).saveState();
+}}
+fs.writeSync(1, "done\\n");
+"""
+    command = ["node", "--input-type=module", "--eval", program]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"done\n"
+        finally:
+            process.kill()
