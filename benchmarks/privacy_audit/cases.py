@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cache, partial
 
-from benchmarks.privacy_audit import planted_clients, real_time, virtual_time
+from benchmarks.privacy_audit import lease_time, planted_clients, real_time, virtual_time
 from benchmarks.privacy_audit.bounds import Features, estimate_bound
 from benchmarks.privacy_audit.planted_clients import EarlyExitClient, RoundedPaddingClient, UnpaddedClient
 from benchmarks.privacy_audit.real_time import create_late_sampler, create_pooled_sampler, run_sampler_trial
@@ -78,6 +78,7 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "matched-regular": create_case(virtual_time.MATCHED_REGULAR, StoreClient, 2_000),
         "first-match": create_case(virtual_time.FIRST_MATCH, StoreClient, 2_000),
         "capped-regular": create_case(virtual_time.CAPPED_REGULAR, StoreClient, 2_000),
+        "lease-time": Case(partial(lease_time.run_trial, None), 200),
         "dishonest-coordinator": create_case(virtual_time.DISHONEST_COORDINATOR, StoreClient, 4_000),
         "dishonest-aggregator": create_case(virtual_time.DISHONEST_AGGREGATOR, StoreClient, 4_000),
         "sampler-time": Case(partial(run_sampler_trial, StoreClient, create_pooled_sampler), 400, 2),
@@ -104,6 +105,8 @@ def create_cases(sampler: Sampler = add_real_noise) -> dict[str, Case]:
         "planted-reserve-refund": plant_bug(
             virtual_time.CAPPED_REGULAR, cap_bugs.refund_reserve_for_ineligible_customers, 200
         ),
+        "planted-lease-start": Case(partial(lease_time.run_trial, cap_bugs.activate_shared_lease_with_the_commit), 200),
+        "planted-lease-size": Case(partial(lease_time.run_trial, cap_bugs.size_shared_lease_after_the_snapshot), 200),
         "planted-collusion": create_case(virtual_time.COLLUDING_SERVERS, StoreClient, 400),
         "planted-sampler-time": Case(partial(run_sampler_trial, UnpaddedClient, create_late_sampler), 200),
         "planted-learner-time": Case(partial(real_time.run_learner_trial, EarlyExitClient), 1_200),

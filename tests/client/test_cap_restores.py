@@ -14,7 +14,7 @@ OFFER = replace(CAPPED, print_cap=30)
 def print_quotas(chain):
     for _ in range(2):
         chain.synchronize_stores()
-    chain.serve_all(5, eligible_offer_ids=["apple"])
+    chain.serve_all(12, eligible_offer_ids=["apple"])
     return chain.print_count
 
 

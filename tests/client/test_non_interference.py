@@ -351,10 +351,10 @@ def test_comparison_catches_a_reserve_that_depends_on_secrets(tmp_path, monkeypa
     def observe_exchanges(secret):
         return observe_capped_history(tmp_path, UNDISTURBED_ROUNDS, cycle_secrets([secret])).exchanges
 
-    eligible, ineligible = Secret(None, True, 0), Secret(frozenset(), None, 0)
-    assert observe_exchanges(eligible) == observe_exchanges(ineligible)
+    eligible, ineligible = (Secret(None, True, 0), Secret(frozenset({"bread"}), True, 0)), Secret(frozenset(), None, 0)
+    assert list(map(observe_exchanges, eligible)) == [observe_exchanges(ineligible)] * 2
     plant_leak(monkeypatch)
-    assert observe_exchanges(eligible) != observe_exchanges(ineligible)
+    assert list(map(observe_exchanges, eligible)) != [observe_exchanges(ineligible)] * 2
 
 
 @pytest.mark.parametrize(("named_level", "level"), [(0, 0), (0, 2), (7, 7), (7, 0), (0, None)])

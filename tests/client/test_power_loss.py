@@ -8,8 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fedbandit.client.quotas.balances import MAX_SMALL_LEASE_COUNT
-
+MAX_LEASE_COUNT = 200 // 8
 PROGRAM = """
 import os, pathlib, sys
 from tests.client.test_caps import Chain
@@ -66,5 +65,5 @@ def test_power_loss_at_any_call_leaves_one_valid_record_that_covers_every_print(
                 is_deletion_synced = False
             case "print":
                 lease_print_count += 1
-                assert is_record_synced and is_deletion_synced and lease_print_count <= MAX_SMALL_LEASE_COUNT
-    assert events.count("print") > 2 * MAX_SMALL_LEASE_COUNT and events.count("delete marker") > 8
+                assert is_record_synced and is_deletion_synced and lease_print_count <= MAX_LEASE_COUNT
+    assert events.count("print") > 2 * MAX_LEASE_COUNT and events.count("delete marker") > 8

@@ -150,7 +150,9 @@ def test_round_goes_to_one_holder_and_an_abandoned_hold_does_not_take_it():
     abandoned = replace(store_api.parse_view_request(hash_token("a"), body), has_waited=True)
     assert store_api.answer_request(chain.state, abandoned) is not None
     assert chain.download_quota("a", holder_id=b"holder-2")[0] in (266, 267)
-    assert chain.download_quota("a") == (0, 0)
+    grant = chain.download("a", chain.build_known()).view.quota_grant
+    assert grant.end_totals == [800] and grant.print_counts in ([266], [267])
+    assert chain.download_quota("a", holder_id=b"holder-3") == (0, 0)
 
 
 def test_cap_cannot_fall_below_its_grants_even_through_a_planned_round_or_a_retirement():

@@ -62,3 +62,26 @@ def refund_reserve_for_ineligible_customers(monkeypatch) -> None:
 
     monkeypatch.setattr(QuotaBalances, "use_shared_print", use_and_remember)
     monkeypatch.setattr(SharedDecisions, "add_decision", add_and_refund)
+
+
+def activate_shared_lease_with_the_commit(monkeypatch) -> None:
+    """A leak: the shared lease begins when its commit ends, and not at the next step."""
+    activate = QuotaBalances.activate_leases
+
+    def activate_at_once(self):
+        has_record = activate(self)
+        self.start_step(self._step)
+        return has_record
+
+    monkeypatch.setattr(QuotaBalances, "activate_leases", activate_at_once)
+
+
+def size_shared_lease_after_the_snapshot(monkeypatch) -> None:
+    """A leak: the shared lease starts from the count at the end of the snapshot."""
+    prepare = QuotaBalances.prepare_leases
+
+    def count_and_prepare(self, *arguments, **options):
+        self.start_step(self._step)
+        prepare(self, *arguments, **options)
+
+    monkeypatch.setattr(QuotaBalances, "prepare_leases", count_and_prepare)

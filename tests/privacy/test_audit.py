@@ -98,6 +98,12 @@ def test_use_of_a_quota_shows_in_the_metadata_only_with_a_planted_leak(name):
     assert (absent != present) == name.startswith("planted")
 
 
+@pytest.mark.parametrize("name", ["lease-time", "planted-lease-start", "planted-lease-size"])
+def test_duration_of_a_renewal_shows_in_the_metadata_only_with_a_planted_leak(name):
+    short, long = map(create_cases()[name].run_trial, (False, True))
+    assert (short != long) == name.startswith("planted")
+
+
 def test_different_number_of_values_distinguishes_the_histories_although_the_first_values_agree(monkeypatch):
     def run_history(scenario, client_class, sampler, is_eligible):
         link, count = FakeLink(None, close_times_s=[0.0]), 4 if is_eligible else 2

@@ -58,6 +58,12 @@ def compute_granted_percent(progress: float, *, has_end: bool, connected_share: 
     return STAGE_PERCENTS[max(0, bisect.bisect_right(STAGE_PROGRESS, progress) - 1)]
 
 
+def count_due_tranche(cap: int, granted_count: int, base_count: int, percent: int) -> int:
+    """Return what is missing to `percent` of the cap above `base_count`, which was granted before its last raise."""
+    base_count = min(base_count, granted_count, cap)
+    return max(0, base_count - (base_count - cap) * percent // 100 - granted_count)
+
+
 def compute_offsets(seeds: NDArray[np.uint64], store_indexes: NDArray[np.uint64]) -> FloatArray:
     """Return a pseudorandom number in [0, 1) for each pair, by the SplitMix64 generator. The arguments broadcast."""
     state = seeds + store_indexes * np.uint64(_GOLDEN_GAMMA)

@@ -30,7 +30,7 @@ class QuotaHolder(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether the rate covers a whole day."""
 
 
-class QuotaGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class QuotaGrant(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """What the rounds after the request's cursor add to the holder's quotas. The lists have one item per tranche."""
 
     cursor: QuotaCursor
@@ -39,10 +39,15 @@ class QuotaGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     redemption_counts: list[Count] = []
     granted_percents: list[Annotated[int, Meta(ge=1, le=100)]] = []
     """The part of the caps that the chain has granted with that tranche."""
+    end_totals: list[Count] = []
+    """The prints that the chain has granted with that tranche, or 0 if unknown. Empty before cluster version 6."""
+    start_totals: list[Count] = []
+    """The same before that tranche. Empty unless a restore can have lost grants."""
 
     def __post_init__(self) -> None:
         columns = self.offer_numbers, self.print_counts, self.redemption_counts, self.granted_percents
-        if len(lengths := set(map(len, columns))) > 1:
+        totals = filter(None, (self.end_totals, self.start_totals))
+        if len(lengths := set(map(len, (*columns, *totals)))) > 1:
             raise ValueError(f"the lists of a quota grant have different lengths: {sorted(lengths)}")
 
 

@@ -118,6 +118,8 @@ class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Only in a complete view, for the store's holder."""
     lacks_quotas: bool = False
     """Whether there are rounds after the request's cursor, and no `quota_grant`. The store then names its holder."""
+    has_claims: bool = False
+    """Whether stores of the chain have claimed quotas. The store then claims too, even without a capped offer."""
 
     @property
     def has_sections(self) -> bool:
@@ -154,7 +156,7 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
     profile_tag: Tag | None = None
     """None if it takes no profile."""
     quota_cursor: QuotaCursor | None = None
-    """None unless the store's catalogue has a capped offer."""
+    """None until the store has seen a capped offer or `View.has_claims`."""
     quota_holder: QuotaHolder | None = None
     """Only in a download that fetches quotas or reports a new rate, so that all other requests stay alike."""
 

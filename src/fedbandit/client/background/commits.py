@@ -75,7 +75,7 @@ class Committer:
             or journal.error is not None
             or self.is_commit_outstanding
             or store.unsaved.tables
-            or store.decider.quotas.is_renewal_due(now_s)
+            or store.decider.quotas.is_renewal_due()
             or store.decider.traffic.checkout_count - self._snapshot_checkout_count >= BLOCK_ENTRY_COUNT
         ):
             return False
@@ -103,7 +103,7 @@ class Committer:
         """Take a snapshot and commit it. Return False if that fails, or if nothing has changed."""
         store, journal = self._store, self._store.dependencies.journal
         self.take_snapshot(now_s)
-        if store.database is not None and store.decider.quotas.is_renewal_due(now_s):
+        if store.database is not None and store.decider.quotas.is_renewal_due():
             store.decider.quotas.prepare_leases(store.unsaved, now_s)
             store.dependencies.copy_detector.expire_marker()
             self.is_durable_commit_due = True

@@ -56,6 +56,7 @@ class Engine:
         self.reply_descriptor = None
         if now_s < self.padding_end_s:
             return self.padding_end_s - now_s
+        self.store.decider.quotas.start_step(now_s)
         self._padding_real_s = compute_padding_real_s(self.store)
         if self._is_slot_delayed:
             return self._run_delayed_slot(now_s)
@@ -89,6 +90,7 @@ class Engine:
         now_s = self._timeline.get_elapsed_s()
         if now_s >= self._next_persist_s:
             with pad_running_time(self._padding_real_s):
+                self.store.decider.quotas.start_step(now_s)
                 self._persist_if_due(now_s)
 
     def commit_final_state(self) -> None:

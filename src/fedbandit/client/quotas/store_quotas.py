@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from fedbandit.client.decisions.traffic import Traffic
 from fedbandit.client.offers.views import DecodedView
-from fedbandit.client.quotas.balances import QuotaBalances
+from fedbandit.client.quotas.balances import QuotaBalances, Step
 from fedbandit.client.storage.records import Records
 from fedbandit.client.timeline import Timeline
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.quotas import QuotaGrant, QuotaHolder
-from fedbandit.protocol.view import KnownSections
+from fedbandit.protocol.quotas import QuotaHolder
+from fedbandit.protocol.view import KnownSections, View
 
 
 class StoreQuotas:
@@ -37,11 +37,11 @@ class StoreQuotas:
         """`update_ranking` calls `update_learner`, and then refreshes a learner that lacks a ranking."""
         self._update_ranking = update_ranking
         self._lock, self._learner, self._traffic, self._timeline = lock, learner, traffic, timeline
-        self._balances = QuotaBalances(saved, traffic.checkout_count, is_original=is_original)
+        catalogue, step = None if view is None else view.catalogue, self._describe_step(timeline.get_elapsed_s())
+        self._balances = QuotaBalances(saved, catalogue, step, learner.count_redemptions, is_original=is_original)
         self._blocked_ids: set[str] = set()
-        self._is_learner_outdated = False
-        self._has_capped_view = view is not None and _has_caps(view.catalogue)
-        self._claiming_id = self._get_holder_id()
+        self._is_learner_outdated = self._are_shared_limits_outdated = False
+        self._catalogue: Catalogue | None = None
         self._sent_holder: QuotaHolder | None = None
         self._reported_holder: QuotaHolder | None = None
         self.is_closing = False
@@ -80,21 +80,33 @@ class StoreQuotas:
             self._blocked_ids.remove(offer_id)
             self._learner.set_blocked(offer_id, False)
 
+    def start_step(self, now_s: float) -> None:
+        """For the background thread, like all that follow. Call it at the elapsed time `now_s`, which is public."""
+        with self._lock:
+            self._balances.start_step(self._describe_step(now_s))
+            if self._are_shared_limits_outdated:
+                self._are_shared_limits_outdated = False
+                self._balances.update_shared_limits(self._learner.prior_values)
+
     def add_cursor(self, known: KnownSections, *, is_download: bool) -> KnownSections:
-        """For the background thread, like all that follow. Call it for each request."""
+        """Call it for each request."""
         self._sent_holder = None
-        if (holder_id := self._get_holder_id()) is None:
+        if (holder_id := self._balances.holder_id) is None:
             return known
         if is_download and (holder := self._traffic.describe_holder(holder_id)) != self._reported_holder:
             self._sent_holder = holder
         return replace(known, quota_cursor=self._balances.cursor, quota_holder=self._sent_holder)
 
-    def accept_view(self, catalogue: Catalogue, grant: QuotaGrant | None, *, lacks_quotas: bool) -> None:
-        self._reported_holder = None if lacks_quotas else self._sent_holder or self._reported_holder
-        self._has_capped_view = _has_caps(catalogue)
+    def accept_view(self, catalogue: Catalogue, view: View, now_s: float) -> None:
+        """`catalogue` is what the store serves of `view`."""
+        self._reported_holder = None if view.lacks_quotas else self._sent_holder or self._reported_holder
+        grant = None if self._balances.holder_id is None else view.quota_grant
         with self._lock:
-            self._balances.accept_view(catalogue, grant, self._timeline.get_campaign_s())
-            self._is_learner_outdated |= grant is not None
+            # A grant precedes the view with its offer, so a store claims between two capped offers too.
+            if view.has_claims or (catalogue is not self._catalogue and any(each.has_cap for each in catalogue.offers)):
+                self._balances.ensure_holder_id()
+            self._catalogue, campaign_s = catalogue, now_s + self._timeline.campaign_offset_s
+            self._is_learner_outdated |= self._balances.accept_view(catalogue, grant, view.version.epoch, campaign_s)
 
     def forfeit_quotas(self) -> None:
         with self._lock:
@@ -102,21 +114,22 @@ class StoreQuotas:
             self._is_learner_outdated = True
             self._update_limits()
 
-    def is_renewal_due(self, now_s: float) -> bool:
-        """`now_s` is the elapsed time of the step. A reading of the clock would include the time spent on outcomes."""
-        real_s = self._timeline.clock.to_real_s(now_s)
-        return self._balances.is_renewal_due(self._traffic.checkout_count, real_s, is_closing=self.is_closing)
+    def is_renewal_due(self) -> bool:
+        return self._balances.is_renewal_due(is_closing=self.is_closing)
 
     def prepare_leases(self, unsaved: Records, now_s: float) -> None:
         """The caller must commit `unsaved` durably and with a new marker."""
         with self._lock:
-            times_s = self._timeline.clock.to_real_s(now_s), now_s + self._timeline.campaign_offset_s
-            self._balances.prepare_leases(unsaved, self._traffic.checkout_count, *times_s, is_closing=self.is_closing)
+            if self.is_closing:  # No decision follows.
+                self._balances.start_step(self._describe_step(now_s))
+            campaign_s = now_s + self._timeline.campaign_offset_s
+            self._balances.prepare_leases(unsaved, campaign_s, is_closing=self.is_closing)
 
     def activate_leases(self) -> bool:
         """Call it after each commit. Return True if the store has not asked for its quotas yet, and now can."""
+        previous_id = self._balances.holder_id
         with self._lock:
-            if self._balances.activate_leases(self._traffic.checkout_count) and not self.is_closing:
+            if self._balances.activate_leases() and not self.is_closing:
                 if self._balances.may_unblock_many and self._balances.capped_offers:
                     # Unblocking many offers in a ranking would take a time that shows how many were used up.
                     self._learner.set_quotas({})
@@ -125,20 +138,15 @@ class StoreQuotas:
                 else:
                     self._update_limits()
                 self._balances.may_unblock_many = False
-        previous_id, self._claiming_id = self._claiming_id, self._get_holder_id()
-        return self._claiming_id not in (None, previous_id)
+        return self._balances.holder_id != previous_id
 
-    def _get_holder_id(self) -> bytes | None:
-        return self._balances.holder_id if self._has_capped_view else None
+    def _describe_step(self, now_s: float) -> Step:
+        clock, campaign_s = self._timeline.clock, now_s + self._timeline.campaign_offset_s
+        return Step(self._traffic.checkout_count, clock.to_real_s(now_s), campaign_s, clock.scale)
 
     def _update_limits(self) -> None:
-        balances = self._balances
-        balances.update_shared_limits(self._learner.prior_values, self._timeline.get_campaign_s())
+        balances, self._are_shared_limits_outdated = self._balances, True
         blocked_ids = {each for each in balances.capped_offers if not balances.has_private_print(each)}
         for offer_id in sorted(blocked_ids ^ self._blocked_ids):
             self._learner.set_blocked(offer_id, offer_id in blocked_ids)
         self._blocked_ids = blocked_ids
-
-
-def _has_caps(catalogue: Catalogue) -> bool:
-    return any(offer.has_cap for offer in catalogue.offers)

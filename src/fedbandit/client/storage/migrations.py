@@ -128,6 +128,15 @@ def _add_last_keyed_checkout(saved: Records, changes: Records, context: Migratio
         changes.put_section(Section.TRAFFIC, [*row, *[0] * (8 - len(row)), row[0]])
 
 
+def _extend_quota_rows(saved: Records, changes: Records, context: MigrationContext) -> None:
+    """Release 0.4.0 counted all of the learner's redemptions against a quota, as the added zeros do."""
+    row = saved.decode_section(Section.QUOTAS, _Row)
+    if row is not None and len(row) <= 4:
+        old_size, new_size = 89, 210
+        rows = (row[3][start : start + old_size] for start in range(0, len(row[3]), old_size))
+        changes.put_section(Section.QUOTAS, [*row[:3], b"".join(each.ljust(new_size, b"\0") for each in rows), 0, []])
+
+
 class FormatVersion(NamedTuple):
     tables: tuple[Table, ...]
     migrations: tuple[Callable[[Records, Records, MigrationContext], None], ...] = ()
@@ -140,10 +149,12 @@ FORMAT_VERSIONS = {
     0: FormatVersion(()),
     3: FormatVersion(_FIRST_TABLES, (_add_accounts, _add_explained_cost, _extract_model, _convert_blocks)),
     4: FormatVersion(_LATER_TABLES, (_add_last_keyed_checkout,)),
-    5: FormatVersion(_LATER_TABLES),
+    5: FormatVersion(_LATER_TABLES, (_extend_quota_rows,)),
+    6: FormatVersion(_LATER_TABLES),
 }
 """Of `store.sqlite3`. Version 0 is a new file, 3 is release 0.1.0's, and 4 that of 0.2.0 and 0.3.0.
-Version 5 has the tables of 4, with catalogues, learners and plans that those releases would report as damage."""
+Version 5 has the tables of 4, with catalogues, learners and plans that those releases would report as damage.
+Version 6 is release 0.5.0's, whose records 0.4.0 would misread."""
 FORMAT_VERSION = max(FORMAT_VERSIONS)
 
 

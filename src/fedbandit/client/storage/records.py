@@ -49,6 +49,7 @@ class Section(enum.IntEnum):
     JOURNAL_POSITION = 91
     RECENT_TOTALS = 95
     QUOTAS = 100
+    LEASES = 101
     FIRST_LAST_CHECKOUT = 10_000
     """Starts the range of `last_checkouts`, which has one row for each stream."""
     FIRST_COUNT_CHUNK = 100_000

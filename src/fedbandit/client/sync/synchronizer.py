@@ -394,7 +394,7 @@ class Synchronizer:
         self._timeline.set_coordinator_time(
             view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number
         )
-        self._quotas.accept_view(decoded_view.catalogue, view.quota_grant, lacks_quotas=view.lacks_quotas)
+        self._quotas.accept_view(decoded_view.catalogue, view, now_s)
         if view.lacks_quotas:
             self.schedule.request_download()
         failure = self._get_upload_failure()

@@ -21,7 +21,7 @@ def record_cap_changes(state: CoordinatorState, catalogue: Catalogue) -> None:
         grant, end_s = state.offer_grants.get(offer_id, OfferGrant()), history.retired_end_s
         highest_caps, base_counts = list(history.highest_caps), list(history.base_counts)
         for kind, (old_cap, new_cap) in enumerate(zip(old_caps, new_caps, strict=True)):
-            if new_cap > old_cap:
+            if new_cap > old_cap and grant[kind] >= old_cap:
                 base_counts[kind] = grant[kind]
             elif new_cap < old_cap and state.recovery is not None:
                 highest_caps[kind] = max(highest_caps[kind], old_cap)

@@ -3,17 +3,22 @@
 Invariants:
 - An offer's `OfferGrant` is at least the sum of all quotas that any store has received or can still receive.
 - A store's quota in a round goes to at most one holder.
-- A round is served only after the settings of a majority include it, and only in its own epoch.
+- A round is served only after the settings of a majority include it. From then on it belongs to the store's holder at
+  that time, or else to its first one, also after a restore.
+- A round stays until its offers are archived. Only beyond the limits of `transitions` can it go earlier.
 """
 
+import bisect
 from typing import Any, Literal, NamedTuple, final
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedbandit.learning.quotas import LEAD_TIME_S
+from fedbandit.learning.arrays import BoolArray, IndexArray, IntArray
+from fedbandit.learning.quotas import LEAD_TIME_S, compute_offsets, compute_quotas, compute_ranks
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.quotas import HOLDER_ID_BYTES, MAX_RATE_CLASS, QuotaCursor, QuotaHolder
 
 TRANCHE_ROW = np.dtype(
@@ -35,10 +40,14 @@ A store of the mask takes part if `compute_ranks` gives it at most `max_rank`.
 
 WEIGHTS = np.array([0.0, *(2.0 ** (n // 2) * (1.0, 1.4142135623730951)[n % 2] for n in range(MAX_RATE_CLASS))])
 """By rate class. They are exact, so every replica computes the same quotas."""
+CAP_NAMES = ("print_cap", "redemption_cap")
 SETTLED_FLAG = 0x80
+_STORE_INDEX = np.dtype("<u4")
 BATCH_FACTOR = 1.5
 """A round includes the tranches that are due at this multiple of their progress, because it wakes every store."""
 MAX_LEAD_TIME_S = BATCH_FACTOR * LEAD_TIME_S
+MAX_ROUND_AGE_MS = round(90 * DAY_S * 1000)
+"""For a round of an earlier epoch, and for one with a live offer beyond the limits on rounds."""
 
 GrantStatus = Literal["active", "suspended", "forfeited"]
 """A restore suspends grants. Once it is `forfeited`, only the offers of `CapConfirmations` get them."""
@@ -64,7 +73,7 @@ class CapHistory(msgspec.Struct, frozen=True, array_like=True, gc=False):
     highest_caps: tuple[int, int] = (0, 0)
     """Those that were lowered, removed or retired since a restore, which can have lost their grants."""
     base_counts: tuple[int, int] = (0, 0)
-    """What was granted when the cap was last raised. The schedule applies to the rest."""
+    """The grants when a wholly granted cap was last raised, or the offer returned. The schedule is for the rest."""
     retired_end_s: float | None = None
     """Its end at its last retirement."""
 
@@ -86,7 +95,7 @@ class Round(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rate_classes: bytes
     """By store index."""
     masks: tuple[bytes, ...]
-    """Each has a bit by store index, least significant first, which is set for the stores that share a tranche."""
+    """The stores that share a tranche. See `pack_indexes`."""
     tranches: bytes
     """Rows in the format `TRANCHE_ROW`."""
 
@@ -97,6 +106,56 @@ class Round(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def byte_count(self) -> int:
         return len(self.rate_classes) + sum(map(len, self.masks)) + len(self.tranches)
+
+    def list_stores(self, row: Any) -> IndexArray:
+        """Return the indexes in the mask of one of `rows`."""
+        mask, store_count = self.masks[row["mask_index"]], len(self.rate_classes)
+        if len(mask) == _count_mask_bytes(store_count):
+            return np.flatnonzero(unpack_mask(mask, store_count))
+        return np.frombuffer(mask, _STORE_INDEX).astype(np.intp)
+
+    def compute_tranche_quotas(self, row: Any, store_indexes: IndexArray) -> IntArray:
+        """Return the quotas by kind and store, for some of `list_stores`."""
+        indexes = store_indexes.astype(np.uint64)
+        is_selected = compute_ranks(np.array([row["offer_number"]]), indexes) <= row["max_rank"]
+        weights = WEIGHTS[np.frombuffer(self.rate_classes, np.uint8)[store_indexes]] * is_selected
+        return compute_quotas(row["scales"][:, None], weights, compute_offsets(np.array([row["seed"]]), indexes))
+
+    def compute_store_quotas(self, store_index: int) -> tuple[BoolArray, IntArray] | None:
+        """Return which of `rows` have the store in their masks, and its quotas by kind and such row. None for none."""
+        if store_index >= len(self.rate_classes):
+            return None
+        byte_index, bit_index = divmod(store_index, 8)
+        byte_count, key = _count_mask_bytes(len(self.rate_classes)), store_index.to_bytes(4, "little")
+        is_in_mask = [
+            mask[byte_index] >> bit_index & 1
+            if len(mask) == byte_count
+            else key in mask and _has_index(mask, store_index)
+            for mask in self.masks
+        ]
+        if not any(is_in_mask):
+            return None
+        is_included, indexes = np.array(is_in_mask, bool)[self.rows["mask_index"]], np.array([store_index], np.uint64)
+        rows = self.rows if all(is_in_mask) else self.rows[is_included]
+        is_selected = compute_ranks(rows["offer_number"], indexes) <= rows["max_rank"]
+        weights = WEIGHTS[self.rate_classes[store_index]] * is_selected
+        return is_included, compute_quotas(rows["scales"].T, weights, compute_offsets(rows["seed"], indexes))
+
+
+class RoundDetails(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the state adds to a round when it applies it."""
+
+    time_ms: int
+    print_totals: bytes
+    """By tranche, the offer's `OfferGrant.print_count` after it, as little-endian int64."""
+
+
+class HolderRange(NamedTuple):
+    """A replaced holder keeps the rounds after `start_count`, up to `end_count`. It may run beside its copy."""
+
+    holder_id: bytes
+    start_count: int
+    end_count: int
 
 
 class QuotaState(msgspec.Struct):
@@ -121,6 +180,12 @@ class QuotaState(msgspec.Struct):
     """The replicas whose copies of the settings, from the last epoch that could grant, the offers' grants include."""
     seen_round_counts: dict[int, int] = {}
     """By earlier epoch, the most that a store has received."""
+    round_details: dict[int, RoundDetails] = {}
+    """By number. It and the next two fields are empty before log format 6."""
+    holder_ranges: dict[int, tuple[HolderRange, ...]] = {}
+    """By store index, the last few."""
+    earlier_states: "dict[int, QuotaState]" = {}
+    """By ascending earlier epoch, the released rounds and their holders, as the restored backup had them."""
 
     @property
     def has_lost_rounds(self) -> bool:
@@ -129,6 +194,14 @@ class QuotaState(msgspec.Struct):
     def is_holder(self, store_index: int, holder_id: bytes) -> bool:
         start = store_index * HOLDER_ID_BYTES
         return self.holder_ids[start : start + HOLDER_ID_BYTES] == holder_id and bool(self.reports[store_index])
+
+    def list_owned_rounds(self, store_index: int, holder_id: bytes, received_count: int) -> list[Round]:
+        """Return the released rounds after `received_count` that belong to this holder of the store."""
+        ranges = [each[1:] for each in self.holder_ranges.get(store_index, ()) if each.holder_id == holder_id]
+        if self.is_holder(store_index, holder_id):
+            ranges.append((self.forfeited_counts.get(store_index, 0), self.released_count))
+        rounds = [each for each in self.rounds if each.number > received_count]
+        return [each for start, end in ranges for each in rounds if start < each.number <= end]
 
     def list_reports(self, store_count: int) -> NDArray[np.uint8]:
         return np.frombuffer(bytes(self.reports[:store_count]).ljust(store_count, b"\0"), np.uint8)
@@ -152,7 +225,10 @@ class GrantRound(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=61)
 
 
 class ReclaimQuotas(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=62):
-    """Takes back a round's quotas from the stores in `mask`, unless one of them has claimed since."""
+    """Takes back a round's quotas from the stores in `mask` that have not claimed since.
+
+    It has no effect if many have, or before log format 6 if any has.
+    """
 
     epoch: int
     round_number: int
@@ -174,5 +250,23 @@ def pack_mask(is_set: NDArray[np.bool_]) -> bytes:
     return np.packbits(is_set, bitorder="little").tobytes()
 
 
+def pack_indexes(indexes: IndexArray, store_count: int, *, allows_list: bool) -> bytes:
+    """Return a bit by store index, least significant first, or the ascending `indexes` if those take fewer bytes."""
+    if allows_list and len(indexes) * _STORE_INDEX.itemsize < _count_mask_bytes(store_count):
+        return indexes.astype(_STORE_INDEX).tobytes()
+    is_set = np.zeros(store_count, bool)
+    is_set[indexes] = True
+    return pack_mask(is_set)
+
+
 def unpack_mask(mask: bytes, store_count: int) -> NDArray[np.bool_]:
     return np.unpackbits(np.frombuffer(mask, np.uint8), count=store_count, bitorder="little").view(bool)
+
+
+def _count_mask_bytes(store_count: int) -> int:
+    return -(-store_count // 8)
+
+
+def _has_index(packed_indexes: bytes, store_index: int) -> bool:
+    indexes = np.frombuffer(packed_indexes, _STORE_INDEX)
+    return bool(store_index == indexes[min(bisect.bisect_left(indexes, store_index), len(indexes) - 1)])

@@ -2,9 +2,8 @@
 
 import numpy as np
 
-from fedbandit.coordinator.caps.records import WEIGHTS
+from fedbandit.coordinator.caps.records import MAX_ROUND_AGE_MS, QuotaState, Round
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.learning.quotas import compute_offsets, compute_quotas, compute_ranks
 from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant
 from fedbandit.protocol.view import KnownSections
 
@@ -20,24 +19,32 @@ def build_quota_grant(state: CoordinatorState, store_index: int, known: KnownSec
         return None
     if not quotas.is_holder(store_index, holder.holder_id):
         return None
-    received_count = cursor.round_count if cursor.epoch == state.version.epoch else 0
-    received_count = max(received_count, quotas.forfeited_counts.get(store_index, 0))
     grant = QuotaGrant(QuotaCursor(state.version.epoch, quotas.released_count))
-    byte_index, bit_index = divmod(store_index, 8)
-    for each in quotas.rounds:
-        if not received_count < each.number <= quotas.released_count or store_index >= len(each.rate_classes):
+    for epoch, source in (*quotas.earlier_states.items(), (state.version.epoch, quotas)):
+        if epoch < cursor.epoch:
             continue
-        rows, is_included = each.rows, [mask[byte_index] >> bit_index & 1 for mask in each.masks]
-        if not any(is_included):
-            continue
-        if not all(is_included):
-            rows = rows[np.array(is_included, bool)[rows["mask_index"]]]
-        indexes = np.array([store_index], np.uint64)
-        is_selected = compute_ranks(rows["offer_number"], indexes) <= rows["max_rank"]
-        weights = WEIGHTS[each.rate_classes[store_index]] * is_selected
-        counts = compute_quotas(rows["scales"].T, weights, compute_offsets(rows["seed"], indexes)).tolist()
-        grant.offer_numbers.extend(rows["offer_number"].tolist())
-        grant.print_counts.extend(counts[0])
-        grant.redemption_counts.extend(counts[1])
-        grant.granted_percents.extend(rows["percent"].tolist())
+        received_count = cursor.round_count if cursor.epoch == epoch else 0
+        for each in source.list_owned_rounds(store_index, holder.holder_id, received_count):
+            _add_round(state, grant, source, each, store_index)
     return grant
+
+
+def _add_round(state: CoordinatorState, grant: QuotaGrant, source: QuotaState, added: Round, store_index: int) -> None:
+    details, is_earlier = source.round_details.get(added.number), source is not state.quotas
+    if is_earlier and (details is None or details.time_ms < state.time_ms - MAX_ROUND_AGE_MS):
+        return  # The lost history can have archived its offers, and given them new budgets.
+    if (quotas := added.compute_store_quotas(store_index)) is None:
+        return
+    is_included, counts = quotas
+    rows = added.rows
+    grant.offer_numbers.extend(rows["offer_number"][is_included].tolist())
+    grant.print_counts.extend(counts[0].tolist())
+    grant.redemption_counts.extend(counts[1].tolist())
+    grant.granted_percents.extend(rows["percent"][is_included].tolist())
+    if state.cluster_version < 6:
+        return
+    totals = np.zeros(len(rows), np.int64) if details is None else np.frombuffer(details.print_totals, "<i8")
+    grant.end_totals.extend(totals[is_included].tolist())
+    if state.recovery is not None:  # Only a round of this epoch can repeat a lost one.
+        start_totals = totals if is_earlier or details is None else totals - rows["counts"][:, 0]
+        grant.start_totals.extend(start_totals[is_included].tolist())

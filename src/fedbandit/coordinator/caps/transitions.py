@@ -1,19 +1,23 @@
 """Applies the commands and the operator's changes that concern grants. `records` states the invariants."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.caps.records import (
+    CAP_NAMES,
     MAX_LEAD_TIME_S,
+    MAX_ROUND_AGE_MS,
     CapHistory,
     ClaimQuotas,
     GrantRound,
+    HolderRange,
     OfferGrant,
     QuotaState,
     ReclaimQuotas,
     Round,
+    RoundDetails,
     encode_report,
     get_caps,
     unpack_mask,
@@ -31,8 +35,10 @@ from fedbandit.protocol.refusals import Refusal
 
 MAX_RETAINED_ROUND_COUNT = 256
 MAX_RETAINED_BYTES = 32 * 1024 * 1024
-"""Beyond either, the oldest rounds are dropped. A store that has not received them loses their quotas."""
-_CAP_NAMES = ("print_cap", "redemption_cap")
+"""Beyond either, rounds whose offers have ended or retired are dropped, and then those above `MAX_ROUND_AGE_MS`."""
+MAX_HOLDER_RANGE_COUNT = 4
+MAX_LATE_CLAIM_COUNT = 500
+"""Of the stores in a reclaim. Correcting it for so many takes about 50 ms."""
 
 
 def check_claim(state: CoordinatorState, claim: ClaimQuotas) -> Account | Refusal | None:
@@ -91,7 +97,25 @@ def suspend_grants(state: CoordinatorState) -> None:
         key: each if is_offer_suspended(state, key) else replace(each, highest_caps=(0, 0))
         for key, each in state.cap_histories.items()
     }
-    state.quotas, state.grant_status = QuotaState(earlier_round_counts=list_round_counts(state)), "suspended"
+    old, new = state.quotas, QuotaState(earlier_round_counts=list_round_counts(state))
+    if state.log_format_version >= 6:
+        rounds = tuple(each for each in old.rounds if each.number <= old.released_count)
+        new.earlier_states = old.earlier_states | {state.version.epoch: replace(old, rounds=rounds, earlier_states={})}
+        _drop_earlier_states(new, state.time_ms)
+    state.quotas, state.grant_status = new, "suspended"
+
+
+def move_grant_times(state: CoordinatorState, move_time: Callable[[int], int]) -> None:
+    """Call it when logged time is set back."""
+    if state.log_format_version < 6:
+        return
+    state.offer_grants = {
+        key: each._replace(first_ms=move_time(each.first_ms)) for key, each in state.offer_grants.items()
+    }
+    for quotas in (state.quotas, *state.quotas.earlier_states.values()):
+        quotas.first_claim_ms = move_time(quotas.first_claim_ms)
+        for number, details in quotas.round_details.items():
+            quotas.round_details[number] = replace(details, time_ms=move_time(details.time_ms))
 
 
 def merge_grants(state: CoordinatorState, settings: Settings) -> None:
@@ -114,7 +138,7 @@ def check_lowered_caps(state: CoordinatorState, offers: Iterable[Offer], listed:
         if (grant := state.offer_grants.get(offer.offer_id)) is None:
             continue
         old_caps = get_caps(listed.get(offer.offer_id, Offer("")))
-        for name, cap, old_cap, count in zip(_CAP_NAMES, get_caps(offer), old_caps, grant[:2], strict=True):
+        for name, cap, old_cap, count in zip(CAP_NAMES, get_caps(offer), old_caps, grant[:2], strict=True):
             if 0 < cap < count and cap != old_cap:
                 raise InputError(
                     f"offer_id {offer.offer_id!r}: {name} {cap:,} is below the {count:,} that stores have been granted "
@@ -127,7 +151,7 @@ def check_suspended_caps(state: CoordinatorState, offer: Offer, listed: Offer) -
     if not (is_granting_suspended(state) and is_offer_suspended(state, offer.offer_id)):
         return
     highest_caps = state.cap_histories.get(offer.offer_id, CapHistory()).highest_caps
-    for name, cap, *old_caps in zip(_CAP_NAMES, get_caps(offer), get_caps(listed), highest_caps, strict=True):
+    for name, cap, *old_caps in zip(CAP_NAMES, get_caps(offer), get_caps(listed), highest_caps, strict=True):
         if 0 < cap < (old_cap := max(old_caps)) and cap != old_caps[0]:
             raise InputError(
                 f"offer_id {offer.offer_id!r}: {name} {old_cap:,} cannot be lowered to {cap:,}, because the restore "
@@ -148,7 +172,7 @@ def check_new_period(state: CoordinatorState, offer: Offer, listed: Offer | None
         has_started = state.catalogue.limit_to_time_zones(listed).start_s <= now_s
         start_s = max(offer.start_s, offer.local_start_s or 0.0)
         is_new_period = has_started and bool(ends_s) and start_s >= min(ends_s)
-    for name, cap, count in zip(_CAP_NAMES, get_caps(offer), grant[:2], strict=True):
+    for name, cap, count in zip(CAP_NAMES, get_caps(offer), grant[:2], strict=True):
         if is_new_period and 0 < cap <= count:
             raise InputError(
                 f"offer_id {offer.offer_id!r}: its {name} of {cap:,} is a total for this ID, and was wholly granted "
@@ -165,9 +189,13 @@ def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
     if (added_count := index + 1 - len(quotas.reports)) > 0:
         quotas.reports += bytes(added_count)
         quotas.holder_ids += bytes(added_count * HOLDER_ID_BYTES)
+    id_range = slice(index * HOLDER_ID_BYTES, (index + 1) * HOLDER_ID_BYTES)
     if quotas.reports[index] and not quotas.is_holder(index, claim.holder.holder_id):
-        quotas.forfeited_counts[index] = quotas.released_count
-    quotas.holder_ids[index * HOLDER_ID_BYTES : (index + 1) * HOLDER_ID_BYTES] = claim.holder.holder_id
+        start_count, quotas.forfeited_counts[index] = quotas.forfeited_counts.get(index, 0), quotas.released_count
+        if state.log_format_version >= 6 and start_count < quotas.released_count:
+            added = HolderRange(bytes(quotas.holder_ids[id_range]), start_count, quotas.released_count)
+            quotas.holder_ranges[index] = (*quotas.holder_ranges.get(index, ()), added)[-MAX_HOLDER_RANGE_COUNT:]
+    quotas.holder_ids[id_range] = claim.holder.holder_id
     quotas.reports[index] = encode_report(claim.holder)
     epoch, round_count = claim.cursor
     # Only the last such epoch is kept, so that a faulty store cannot make the state grow.
@@ -184,7 +212,7 @@ def _apply_round(state: CoordinatorState, new_round: Round) -> None:
     if new_round.number != quotas.round_count + 1:
         return
     offers = {offer.number: offer for offer in state.catalogue.offers if offer.has_cap}
-    grants, rows = state.offer_grants.copy(), new_round.rows
+    grants, rows, print_totals = state.offer_grants.copy(), new_round.rows, []
     for number, counts in zip(rows["offer_number"].tolist(), rows["counts"].tolist(), strict=True):
         if (offer := offers.get(number)) is None or is_offer_suspended(state, offer.offer_id):
             return
@@ -192,13 +220,51 @@ def _apply_round(state: CoordinatorState, new_round: Round) -> None:
         grant = grants[offer.offer_id] = OfferGrant(old[0] + counts[0], old[1] + counts[1], old.first_ms)
         if any(count and total > cap for count, total, cap in zip(counts, grant[:2], get_caps(offer), strict=True)):
             return
+        print_totals.append(grant.print_count)
     live_numbers = {number for number, offer in offers.items() if 1000 * (offer.end_s or np.inf) > state.time_ms}
-    rounds = [each for each in quotas.rounds if not live_numbers.isdisjoint(each.rows["offer_number"].tolist())]
-    rounds.append(new_round)
-    while len(rounds) > MAX_RETAINED_ROUND_COUNT or sum(each.byte_count for each in rounds) > MAX_RETAINED_BYTES:
-        del rounds[0]
-    state.offer_grants, quotas.rounds, quotas.round_count = grants, tuple(rounds), new_round.number
+    if state.log_format_version >= 6:
+        quotas.round_details[new_round.number] = RoundDetails(state.time_ms, np.array(print_totals, "<i8").tobytes())
+        rounds = _retain_rounds(state, [*quotas.rounds, new_round], live_numbers)
+        quotas.round_details = {key: each for key, each in quotas.round_details.items() if key in rounds}
+        _drop_earlier_states(quotas, state.time_ms)
+    else:
+        rounds = {each.number: each for each in quotas.rounds if _has_offer(each, live_numbers)}
+        rounds[new_round.number] = new_round
+        _drop_excess_rounds(rounds, list(rounds.values()))
+    state.offer_grants, quotas.rounds, quotas.round_count = grants, tuple(rounds.values()), new_round.number
     state.record_settings_change(())
+
+
+def _retain_rounds(state: CoordinatorState, all_rounds: list[Round], live_numbers: set[int]) -> dict[int, Round]:
+    """An offer that has ended or retired can return, and its grants then still count."""
+    numbers, details = set(state.offer_numbers.values()), state.quotas.round_details
+    rounds = {each.number: each for each in all_rounds if _has_offer(each, numbers)}
+    _drop_excess_rounds(rounds, (each for each in list(rounds.values()) if not _has_offer(each, live_numbers)))
+    limit_ms = state.time_ms - MAX_ROUND_AGE_MS
+    _drop_excess_rounds(
+        rounds, [rounds[key] for key, each in details.items() if each.time_ms < limit_ms and key in rounds]
+    )
+    return rounds
+
+
+def _has_offer(checked: Round, offer_numbers: set[int]) -> bool:
+    return not offer_numbers.isdisjoint(checked.rows["offer_number"].tolist())
+
+
+def _drop_excess_rounds(rounds: dict[int, Round], candidates: Iterable[Round]) -> None:
+    byte_count, remaining = sum(each.byte_count for each in rounds.values()), iter(candidates)
+    while len(rounds) > MAX_RETAINED_ROUND_COUNT or byte_count > MAX_RETAINED_BYTES:
+        if (dropped := next(remaining, None)) is None:
+            return
+        byte_count -= rounds.pop(dropped.number).byte_count
+
+
+def _drop_earlier_states(quotas: QuotaState, time_ms: int) -> None:
+    quotas.earlier_states = {
+        epoch: earlier
+        for epoch, earlier in quotas.earlier_states.items()
+        if any(each.time_ms >= time_ms - MAX_ROUND_AGE_MS for each in earlier.round_details.values())
+    }
 
 
 def _apply_reclaim(state: CoordinatorState, command: ReclaimQuotas) -> None:
@@ -207,11 +273,17 @@ def _apply_reclaim(state: CoordinatorState, command: ReclaimQuotas) -> None:
     if old is None or not old.rows["includes_unclaimed"].any():
         return
     is_reclaimed = unpack_mask(command.mask, len(old.rate_classes))
-    if quotas.list_reports(len(old.rate_classes))[is_reclaimed].any():
+    late_indexes = np.flatnonzero(is_reclaimed & (quotas.list_reports(len(old.rate_classes)) > 0))
+    if len(late_indexes) > MAX_LATE_CLAIM_COUNT * (state.log_format_version >= 6):
         return
+    is_reclaimed[late_indexes], all_counts = False, np.array(command.counts, np.int64)
+    for is_included, late_counts in filter(None, map(old.compute_store_quotas, late_indexes.tolist())):
+        all_counts[is_included] -= late_counts.T
     offer_ids = {offer.number: offer.offer_id for offer in state.catalogue.offers}
+    if state.log_format_version >= 6:  # Also the retired ones.
+        offer_ids = {number: offer_id for offer_id, number in state.offer_numbers.items()}
     grants, rows = state.offer_grants.copy(), old.rows.copy()
-    for number, counts in zip(rows["offer_number"].tolist(), command.counts, strict=True):
+    for number, counts in zip(rows["offer_number"].tolist(), all_counts.tolist(), strict=True):
         if (offer_id := offer_ids.get(number)) is not None and (grant := grants.get(offer_id)) is not None:
             grants[offer_id] = OfferGrant(grant[0] - counts[0], grant[1] - counts[1], grant.first_ms)
     rows["includes_unclaimed"] = False

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.coordinator.caps.consequences import list_cap_consequences
 from fedbandit.coordinator.holdout.consequences import list_holdout_consequences
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import Change, Consequence
@@ -27,6 +28,7 @@ Confirmation = bool | str
 _CHECKS: list[ConsequenceCheck] = [
     list_offer_consequences,
     list_holdout_consequences,
+    list_cap_consequences,
 ]
 _CATALOGUE_CHANGES = (changes.UpsertOffers, changes.UpdateOffers, changes.RetireOffers, changes.SetCampaign)
 

@@ -373,4 +373,5 @@ def _assemble_view(
         sections.lacks_estimates,
         store_urls,
         profile,
+        has_claims=bool(state.quotas.reports or state.offer_grants),
     )

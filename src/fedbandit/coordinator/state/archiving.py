@@ -50,6 +50,17 @@ def archive_retired_offers(state: CoordinatorState) -> None:
         _remove_offers(state, offer_ids)
 
 
+def limit_archive_times(state: CoordinatorState) -> None:
+    """Call it when logged time is set back. A later retirement counts from now on, as it does in the stores."""
+    if state.log_format_version < 6:
+        return
+    archive, time_ms = state.offer_archive, state.time_ms
+    archive.pass_ms = min(archive.pass_ms, time_ms)
+    archive.retirements_ms = {key: min(each, time_ms) for key, each in archive.retirements_ms.items()}
+    expiries_ms = archive.grant_expiries_ms.items()
+    archive.grant_expiries_ms = {key: min(each, time_ms + RETIRED_RETENTION_MS) for key, each in expiries_ms}
+
+
 def _expire_grants(state: CoordinatorState, archived_ids: list[str]) -> None:
     """Stores keep a retired offer's quotas for almost `RETIRED_RETENTION_MS`, however early it is archived."""
     archive, capped_ids = state.offer_archive, state.offer_grants | state.cap_histories

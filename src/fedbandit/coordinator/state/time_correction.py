@@ -8,8 +8,10 @@ Invariants:
 import numpy as np
 from msgspec.structs import replace
 
+from fedbandit.coordinator.caps.transitions import move_grant_times
 from fedbandit.coordinator.restore.resend_times import correct_resend_times
 from fedbandit.coordinator.results.periods import rewind_results
+from fedbandit.coordinator.state.archiving import limit_archive_times
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.evidence import view_rows
 from fedbandit.coordinator.state.logged_time import LoggedTime, to_milliseconds
@@ -79,6 +81,8 @@ def _move_times_back(state: CoordinatorState, step_ms: int) -> None:
         state.past_segment_limits[number] = tuple(each._replace(end_ms=min(each.end_ms, now_ms)) for each in limits)
     times_ms = view_rows(state.evidence)["time_ms"]
     np.copyto(times_ms, np.maximum(0, times_ms - step_ms), where=times_ms > now_ms)
+    move_grant_times(state, move_time)
+    limit_archive_times(state)
     state.time_correction_count += 1
     state.results = rewind_results(state.results, now_ms, step_ms)
     state.estimation_basis = replace(state.estimation_basis, time_ms=move_time(state.estimation_basis.time_ms))

@@ -8,13 +8,13 @@ Invariant: when a refresh runs, and which operations it executes, depend on no o
 
 import bisect
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from typing import Self
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray
+from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import cohorts
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.active_offers import ActiveOffers, Selection
@@ -167,6 +167,12 @@ class StoreLearner:
         self._blocked_ids &= limits.keys()
         self._copy_counts()
         self._reset_ranking(self.offer_ids)
+
+    def count_redemptions(self, offer_ids: Sequence[str]) -> IntArray:
+        """Return the redemptions in the evidence, which is 0 for an unknown offer."""
+        self._copy_counts()
+        counts = np.append(self._evidence[layout.get_cohort_rows(layout.REDEEMED), 0].sum(axis=0, dtype=float), 0.0)
+        return np.asarray(np.rint(counts[[self.ranking.columns.get(each, -1) for each in offer_ids]]), np.int64)
 
     def set_blocked(self, offer_id: str, is_blocked: bool) -> None:
         """Stop or resume the selection of an offer that has a quota."""

@@ -28,6 +28,7 @@ class _CappedOffer:
     mature_exposure: float
     print_demand: float
     redemption_demand: float
+    earlier_redemption_count: float
 
 
 class PacedRanking(MatchedRanking):
@@ -48,7 +49,8 @@ class PacedRanking(MatchedRanking):
         now_s: float,
     ) -> None:
         columns, parameters = list(quotas), pacing.PACING
-        prints, redemption_quotas, start_s, end_s, print_counts, shares = np.array([*quotas.values()], float).T
+        fields = np.array([*quotas.values()], float).T
+        prints, redemption_quotas, start_s, end_s, print_counts, shares, earlier_counts = fields
         schedule = Schedule.create(prints, redemption_quotas, start_s, end_s, shares)
         time_shares = compute_time_share(schedule.end_s, schedule.duration_s, np.array(now_s))
         reports, demands = np.split(summary[:, columns], [pacing.PRINT_DEMAND])
@@ -56,10 +58,10 @@ class PacedRanking(MatchedRanking):
         use = estimate_redemptions(*reports, *table[_RATE_ROWS][:, columns], parameters)  # type: ignore[call-arg]
         paces = np.ones(len(values))
         paces[columns] = compute_pace(schedule.prints, print_counts, demands[0], time_shares, parameters)
-        paces[columns] *= compute_pace(schedule.redemptions, use, demands[1], time_shares, parameters)
+        paces[columns] *= compute_pace(schedule.redemptions, use - earlier_counts, demands[1], time_shares, parameters)
         paces[columns] *= [offer_ids[column] not in blocked_ids for column in columns]
         super().__init__(offer_ids, table, values, factors, paces)
-        rows = np.vstack([values[columns], *schedule, reports, demands]).T.tolist()
+        rows = np.vstack([values[columns], *schedule, reports, demands, earlier_counts]).T.tolist()
         self._capped = {column: _CappedOffer(*row) for column, row in zip(columns, rows, strict=True)}
         self._print_counts: dict[int, float] = dict(zip(columns, print_counts.tolist(), strict=True))
         self._blocked_columns = {column for column in columns if offer_ids[column] in blocked_ids}
@@ -98,6 +100,7 @@ class PacedRanking(MatchedRanking):
             rates = map(self._counters[column].__getitem__, _RATE_ROWS)
             reports = offer.reported, offer.open_exposure, offer.mature_exposure
             use = estimate_redemptions(*reports, *rates, parameters)  # type: ignore[call-arg, arg-type]
+            use -= offer.earlier_redemption_count
             value *= compute_pace(offer.redemption_quota, use, offer.redemption_demand, time_share, parameters)
         if abs(value - self._values[column]) > PACE_TOLERANCE * value:
             self.set_value(column, value)

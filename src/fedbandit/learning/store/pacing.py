@@ -60,6 +60,8 @@ class Quota(NamedTuple):
         start_s, end_s: In campaign time. An offer without an end is not slowed before its quota is used.
         print_count: The store's prints so far.
         granted_share: The share of the caps that is granted. The quota is spent in that share of the period.
+        earlier_redemption_count: The learner's redemptions that do not count against the quota. Negative if the
+            learner has forgotten some that do.
     """
 
     prints: float = math.inf
@@ -68,6 +70,7 @@ class Quota(NamedTuple):
     end_s: float = math.inf
     print_count: int = 0
     granted_share: float = 1.0
+    earlier_redemption_count: int = 0
 
 
 class Schedule(NamedTuple):

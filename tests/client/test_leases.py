@@ -1,0 +1,210 @@
+"""What a crash forfeits, and what a store keeps of a quota through changes of the offer."""
+
+import pytest
+from hypothesis import Phase, given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fedbandit.client.decisions.traffic import Traffic
+from fedbandit.client.quotas.balances import QuotaBalances, Step
+from fedbandit.client.storage.records import Records, Section
+from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpdateOffers, UpsertOffers
+from fedbandit.learning.store import learner
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import DAY_S, HOUR_S
+from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant
+from tests.client.harness import START_S, FixedPlanner
+from tests.client.test_caps import CAPPED, Chain, replace_state
+
+WEEK_S = 7 * DAY_S
+
+
+def load_balances(saved, catalogue, step):
+    balances = QuotaBalances(saved, catalogue, step, lambda offer_ids: 0, is_original=True)
+    balances.set_catalogue(catalogue)
+    return balances
+
+
+def run_step(balances, saved, step):
+    balances.start_step(step)
+    balances.update_shared_limits({"apple": 1.0})
+    if balances.is_renewal_due():
+        balances.prepare_leases(saved, step.campaign_s, is_closing=False)
+        balances.activate_leases()
+
+
+@settings(max_examples=300, phases=[Phase.generate])
+@given(
+    st.integers(1, 400),
+    st.lists(st.tuples(st.text("pstn", max_size=12), st.sampled_from([0.9, 20.0, 400.0])), max_size=30),
+)
+def test_crash_forfeits_at_most_an_eighth_of_the_quota_or_one_print(quota, slots):
+    """A checkout is private, shared, transferred from the reserve, or for no capped offer."""
+    catalogue, saved, step = Catalogue((replace(CAPPED, end_s=20_000.0),)), Records(), Step(0, 0.0, 0.0)
+    balances, print_count = load_balances(saved, catalogue, step), 0
+    balances.ensure_holder_id()
+    balances.accept_view(catalogue, QuotaGrant(QuotaCursor(1, 1), [0], [quota], [0], [100]), 1, 0.0)
+    for checkouts, duration_s in slots:
+        run_step(balances, saved, step)
+        for kind in checkouts:
+            if kind == "t" and balances.use_shared_print("apple"):
+                balances.transfer_shared_print("apple")
+            print_count += kind == "p" and balances.use_private_print("apple")
+            print_count += kind == "s" and balances.use_shared_print("apple")
+        step = Step(step.checkout_count + len(checkouts), *[step.real_s + duration_s] * 2)
+        used_count = load_balances(saved, catalogue, step).build_pacing_quotas()["apple"].print_count
+        assert print_count <= used_count <= min(quota, print_count + max(1, quota // 8))
+
+
+@pytest.mark.parametrize("cap", [8, 15, 30])
+def test_small_quota_survives_a_crash_of_a_busy_store(tmp_path, cap):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=cap))
+    chain.serve_all(3, eligible_offer_ids=["bread"])
+    chain.stores[0].restart_after_crash()
+    chain.serve_all(20)
+    assert chain.print_count == cap - cap // 8
+
+
+@pytest.mark.parametrize("fields", [{"start_s": START_S + HOUR_S}, {"is_paused": True}, {"end_s": START_S + 30}])
+def test_crash_forfeits_nothing_of_an_inactive_offer(tmp_path, fields):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=8))
+    chain.change_offer(**fields)
+    for _ in range(3):
+        chain.synchronize_stores(60.0)
+        chain.stores[0].restart_after_crash()
+    chain.change_offer(is_paused=False, end_s=None)
+    chain.synchronize_stores(HOUR_S)
+    chain.serve_all()
+    assert chain.print_count == 8
+
+
+def test_offline_store_gets_its_lease_at_the_start_of_the_offer(tmp_path):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=8, start_s=START_S + HOUR_S))
+    chain.stores[0].link.is_down = True
+    chain.stores[0].restart_after_crash()
+    chain.stores[0].skip_time(HOUR_S)
+    chain.serve_all()
+    assert chain.print_count == 8
+
+
+def test_quota_with_a_lease_of_one_print_still_has_shared_decisions(tmp_path):
+    offer = replace(CAPPED, print_cap=12, start_s=START_S + DAY_S / 2, end_s=START_S + WEEK_S)
+    chain = Chain(tmp_path, offer, create_planner=lambda: FixedPlanner(decision_count=1_000))
+    for duration_s in (DAY_S, DAY_S):
+        chain.serve_all(2, eligible_offer_ids=["bread"])
+        chain.synchronize_stores(duration_s)
+    chain.serve_all(12)
+    assert chain.stores[0].status.shared_decision_count == 2
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_grant_that_arrives_while_its_offer_is_retired_is_kept(tmp_path, is_restarted):
+    chain = Chain(tmp_path)
+    cherry = Offer("cherry", value=100.0, print_cap=20)
+    chain.coordinator.apply_change(UpsertOffers((cherry,)))
+    chain.coordinator.grant_quotas()
+    chain.coordinator.apply_change(RetireOffers(("cherry",)))
+    chain.synchronize_stores()
+    if is_restarted:
+        chain.stores[0].restart_after_crash()
+    chain.coordinator.apply_change(UpsertOffers((cherry,)))
+    chain.synchronize_stores(60 * DAY_S)
+    print_count = 0
+    for _ in range(12):
+        print_count += sum(chain.stores[0].client.select_offer(["cherry"]).offer_id is not None for _ in range(8))
+        chain.stores[0].run_for(1)
+    assert print_count == 20
+
+
+def test_store_that_is_wiped_between_two_capped_offers_gets_its_part_of_the_second(tmp_path):
+    chain = Chain(tmp_path, store_count=2)
+    chain.coordinator.apply_change(RetireOffers(("apple",)))
+    chain.synchronize_stores()
+    replace_state(chain.stores[1], None)
+    chain.change_offer(print_cap=400)
+    chain.synchronize_stores()
+    chain.serve_all()
+    assert chain.print_counts["store-2"] == 97
+
+
+@pytest.mark.parametrize(
+    ("retired_day_count", "retained_offer_count"), [(10, 1_000), (40, 1_000), (87, 1_000), (10, 0)]
+)
+def test_added_redemption_budget_of_a_returning_offer_is_used_once(
+    tmp_path, monkeypatch, retired_day_count, retained_offer_count
+):
+    monkeypatch.setattr(learner, "RETIRED_OFFER_COUNT", retained_offer_count)
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=None, redemption_cap=50))
+    chain.serve_all(6)
+    assert 45 <= chain.print_count <= 52
+    chain.coordinator.apply_change(RetireOffers(("apple",)))
+    chain.synchronize_stores()
+    chain.coordinator.apply_change(UpsertOffers((Offer("cherry", is_paused=True),)))
+    chain.synchronize_stores(retired_day_count * DAY_S)
+    chain.stores[0].restart_after_crash()
+    chain.change_offer(redemption_cap=100)
+    chain.synchronize_stores()
+    chain.serve_all(6)
+    assert 92 <= chain.print_count <= 104
+
+
+def serve_days(chain, day_count):
+    """Return the prints of each day."""
+    counts = []
+    for _ in range(day_count):
+        first_count = chain.print_count
+        for _ in range(8):
+            chain.serve_all(2)
+            chain.synchronize_stores(DAY_S / 8 - 3)
+        counts.append(chain.print_count - first_count)
+    return counts
+
+
+@pytest.mark.parametrize("name", ["print_cap", "redemption_cap"])
+def test_added_budget_is_spread_over_the_new_dates(tmp_path, name):
+    chain = Chain(tmp_path, replace(CAPPED, **{"print_cap": None, name: 400}, end_s=START_S + 3 * DAY_S))
+    assert sum(serve_days(chain, 3)) > 380
+    chain.change_offer(**{name: 500}, start_s=START_S + 4 * DAY_S, end_s=START_S + 8 * DAY_S)
+    _, *counts = serve_days(chain, 5)
+    assert counts[0] > 15 and sum(counts[2:]) > 15 and 480 <= chain.print_count <= 505
+
+
+def test_later_end_does_not_stop_the_offer(tmp_path):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=400, end_s=START_S + 4 * DAY_S))
+    serve_days(chain, 2)
+    chain.change_offer(end_s=START_S + 14 * DAY_S)
+    assert all(serve_days(chain, 3))
+
+
+def test_pause_keeps_the_period_of_the_quota(tmp_path):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=200, end_s=START_S + 4 * DAY_S))
+    for is_paused in (True, False):
+        serve_days(chain, 1)
+        chain.coordinator.apply_change(UpdateOffers(("apple",), is_paused=is_paused))
+    serve_days(chain, 2)
+    assert chain.print_count == 200
+
+
+@pytest.mark.parametrize("open_day_count", [2, 30])
+def test_closed_day_changes_the_rate_for_quotas_by_at_most_one_class(open_day_count):
+    stores = Traffic(), Traffic()
+    for hour in range(24 * open_day_count + 33):
+        for traffic, is_open in zip(stores, (True, hour < 24 * open_day_count), strict=True):
+            traffic.checkout_count += 12 * is_open
+            traffic.update_rate(hour * HOUR_S)
+    assert 0.75 < stores[1].weekly_count / stores[1].weekly_duration_s * HOUR_S / 12 <= 1
+    open_class, closed_class = (each.describe_holder(bytes(8)).rate_class for each in stores)
+    assert open_class - closed_class <= 1
+
+
+def test_renewal_writes_only_the_leases_of_the_listed_offers():
+    offers = tuple(Offer(f"offer-{number}", number, print_cap=10**6) for number in range(100))
+    saved, step = Records(), Step(0, 0.0, 0.0)
+    balances = load_balances(saved, Catalogue(offers), step)
+    balances.ensure_holder_id()
+    grant = QuotaGrant(QuotaCursor(1, 1), list(range(100)), [80] * 100, [0] * 100, [100] * 100)
+    balances.accept_view(Catalogue(offers), grant, 1, 0.0)
+    balances.accept_view(Catalogue(offers[:10]), None, 1, 0.0)
+    run_step(balances, saved, step)
+    run_step(balances, unsaved := Records(), Step(10, 1.0, 1.0))
+    assert unsaved.change_count == 1 and len(unsaved.decode_section(Section.LEASES, bytes)) == 400
