@@ -88,19 +88,26 @@ def list_offers(week: int, offer_count: int) -> list[Offer]:
     ]
 
 
-def encode_exchange(config: StoreConfig, sequence: int, offers: Sequence[Offer], time_s: float) -> list[bytes]:
-    """The increment follows the lottery, so that the estimator fits it. The reply carries no section."""
-    key = np.array([lottery.compute_store_key(config.store_id)], np.uint64)
-    slot_ids, numbers = lottery.get_slot_ids(key, time_s - 600, 12), np.array([offer.number for offer in offers])
+def get_slot_ids(store_keys: np.ndarray, time_s: float) -> np.ndarray:
+    return lottery.get_slot_ids(store_keys, time_s - 600, 12)
+
+
+def build_increment(store_id: str, sequence: int, offers: Sequence[Offer], time_s: float) -> Increment:
+    """It follows the lottery, so that the estimator fits it."""
+    key = np.array([lottery.compute_store_key(store_id)], np.uint64)
+    slot_ids, numbers = get_slot_ids(key, time_s), np.array([offer.number for offer in offers])
     indexes = np.argsort(lottery.draw_offer_numbers(key, slot_ids, numbers))[:ROW_COUNT]
     sums = np.random.default_rng().binomial(DECISION_COUNT, 0.04 * np.exp(0.5 * np.sin(13.0 * numbers[indexes])))
     offer_ids = tuple(offers[index].offer_id for index in indexes)
     values = pack_values((DECISION_COUNT, each) for each in sums.tolist())
-    header = 3, config.store_id, sequence, os.urandom(16), COUNT_COST, SUM_COST, time_s - 600, time_s, 50_000
-    increment = Increment(
+    header = 3, store_id, sequence, os.urandom(16), COUNT_COST, SUM_COST, time_s - 600, time_s, 50_000
+    return Increment(
         *header, offer_ids, (DECISION_COUNT,) * len(offer_ids), values, wait_s=60.0, slot_id=int(slot_ids[0])
     )
-    sealed = encode_message(increment)
+
+
+def encode_exchange(config: StoreConfig, sequence: int, offers: Sequence[Offer], time_s: float) -> list[bytes]:
+    sealed = encode_message(increment := build_increment(config.store_id, sequence, offers, time_s))
     reserve = messages.ReserveRequest(config.store_id, sequence, compute_digest(sealed), increment.cost)
     upload = messages.UploadRequest(config.store_id, sealed, KnownSections())
     return [
