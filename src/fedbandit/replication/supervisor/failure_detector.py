@@ -4,6 +4,7 @@ etcd sends heartbeats from the loop that waits for fsync, so its own timer canno
 is set long. The probes here need no disk. A wrong suspicion costs only an election.
 
 Snapshots, estimates and admissions need the leader's core. Load delays its answers, so it has a much longer timeout.
+A path that loses only large packets passes heartbeats, but no entries, so that probe is large while nothing progresses.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from contextlib import closing, suppress
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.etcd.http_api import PeerPort, send_probe
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.supervisor import progress
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.messages import GetReport, Report
 from fedbandit.replication.supervisor.peers import Peers
@@ -24,6 +26,11 @@ logger = logging.getLogger(__name__)
 CORE_PROBE_INTERVAL_S = 0.5
 CORE_TIMEOUT_FACTOR = 5
 """The leader's core is suspected after this many consecutive probes of `probe_timeout_s` each."""
+STALLED_TIMEOUT_FACTOR = 2
+"""The same while nothing progresses, so that the election precedes the restart of a stalled member."""
+PROBE_PADDING = bytes(10_000)
+"""Larger than a jumbo frame."""
+PADDING_DELAY_S = 1.5 * progress.POLL_INTERVAL_S
 
 
 class FailureDetector:
@@ -99,12 +106,14 @@ class FailureDetector:
         failure_count = 0
         while True:
             retry_s = time.monotonic() + self._local.configuration.probe_timeout_s
+            is_stalled = time.monotonic() > self._local.last_progress_s + PADDING_DELAY_S
             try:
-                await self._peers.send(leader_name, GetReport(), Report)
+                await self._peers.send(leader_name, GetReport(PROBE_PADDING if is_stalled else b""), Report)
             except LogUnavailableError:
                 await asyncio.sleep(retry_s - time.monotonic())
-                if (failure_count := failure_count + 1) == CORE_TIMEOUT_FACTOR:
-                    self._core_deadline_s = time.monotonic()
+                failure_count += 1
+                if failure_count >= (STALLED_TIMEOUT_FACTOR if is_stalled else CORE_TIMEOUT_FACTOR):
+                    self._core_deadline_s = min(self._core_deadline_s, time.monotonic())
             else:
                 failure_count, self._core_deadline_s = 0, math.inf
                 await asyncio.sleep(CORE_PROBE_INTERVAL_S)
@@ -141,9 +150,10 @@ class FailureDetector:
             items = [item for item in reports if item.is_running or time.monotonic() < self._deadline_s]
             return sum(not item.voter_id and item.epoch == local.epoch for item in items)
 
-        reports = await self._peers.collect_replies(
-            GetReport(), Report, lambda items: count_leaderless(items) >= peer_count or any(x.voter_id for x in items)
-        )
+        def is_decided(reports: list[Report]) -> bool:
+            return count_leaderless(reports) >= peer_count or any(x.voter_id not in (0, leader_id) for x in reports)
+
+        reports = await self._peers.collect_replies(GetReport(), Report, is_decided)
         await client.refresh_status()
         is_suspected = client.leader_id in (0, leader_id) and self._get_overdue_s() >= 0
         if not (is_suspected and count_leaderless(reports) >= peer_count and client.has_applied_all):

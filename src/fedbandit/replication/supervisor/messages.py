@@ -51,10 +51,13 @@ class Report(Message, frozen=True, kw_only=True):
     """Present if the member has a genesis and has never started."""
     host_problem: str = ""
     """Why etcd cannot start on this host, whatever its data."""
+    padding: bytes = b""
+    """That of the request."""
 
 
 class GetReport(Message, frozen=True):
-    pass
+    padding: bytes = b""
+    """It tests the path for large packets, in both directions."""
 
 
 class Stop(Message, frozen=True):

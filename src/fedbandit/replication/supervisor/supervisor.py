@@ -9,6 +9,8 @@ from functools import partial
 from typing import cast
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.replication.etcd.client import EtcdClient
 from fedbandit.replication.log import LogUnavailableError
@@ -84,7 +86,7 @@ class Supervisor:
     async def handle_request(self, sender_epoch: int, request: Request) -> Reply:
         local = self._local
         if isinstance(request, messages.GetReport):
-            return self._get_report()
+            return replace(self._get_report(), padding=request.padding)
         if sender_epoch != local.epoch:
             raise LogUnavailableError(f"it is in epoch {local.epoch}, not {sender_epoch}")
         match request:
