@@ -114,7 +114,7 @@ export class Terminal {
   async synchronizeAgent() {
     this.#startDelivery();
     try {
-      await this.#refreshRanking(BACKGROUND_TIMEOUT_MS, this.#getIdHeader());
+      await this.#refreshRanking(BACKGROUND_TIMEOUT_MS, this.#getIdHeader(), true);
       this.isConnected = true;
     } catch (error) {
       logError(`the agent is unavailable: ${error.message}`);
@@ -209,9 +209,9 @@ export class Terminal {
     }
   }
 
-  // A refused request would make the agent's count of checkouts depend on the levels. Unranked IDs are dropped first.
+  // A refused request would make the agent's count of checkouts depend on the levels. Unknown IDs are dropped first.
   #limitLevels(levels) {
-    const rankedIds = new Set(this.#ranking.offers.map((each) => each.offer_id));
+    const rankedIds = new Set([...this.#ranking.offers.map((each) => each.offer_id), ...(this.#ranking.capped_offer_ids ?? [])]);
     const entries = [...levels].filter(([offerId]) => OFFER_ID_PATTERN.test(offerId));
     entries.sort(([first], [second]) => rankedIds.has(second) - rankedIds.has(first));
     let byteCount = 0;
@@ -257,10 +257,11 @@ export class Terminal {
   }
 
   // An agent that cannot save never adopts a newer view, but it receives recalls.
-  async #refreshAllowedOffers(timeoutMs) {
+  async #refreshAllowedOffers(timeoutMs, isBackground) {
     const [ranking, [ageS]] = [this.#ranking, this.#measureAge()];
     const message = { offer_ids: ranking.offers.map((each) => each.offer_id) };
-    const { catalogue_version, offers, ...reply } = await this.#callAgent("/v2/allowed-offers", message, timeoutMs);
+    const reply = await this.#callAgent("/v2/allowed-offers", message, timeoutMs, {}, isBackground);
+    const { catalogue_version, offers } = reply;
     ranking.blockedIds = reply.blocked_offer_ids;
     if (isOlder(catalogue_version, getCatalogueVersion(ranking))) return;
     ranking.allowed = { catalogue_version, offers: shiftEnds(offers, ageS) };
@@ -288,27 +289,32 @@ export class Terminal {
   async #findAgentBlocklist() {
     const path = this.#ranking.blocklist_path;
     if (!path || !(this.#ranking.is_local || isLocalHost(new URL(this.#options.url).hostname))) return undefined;
-    const isMissingOrForbidden = (error) => isMissing(error) || ["EACCES", "EPERM"].includes(error.code);
-    return (await fs.promises.access(`${dirname(path)}/.`).catch(isMissingOrForbidden)) ? undefined : path;
+    const error = await fs.promises.access(`${dirname(path)}/.`).catch((each) => each);
+    const isForbidden = ["EACCES", "EPERM"].includes(error?.code);
+    if (isForbidden) logError(`this user may not read ${path}, so offline decisions ignore it; pass blocklistPath`);
+    return error && (isForbidden || isMissing(error)) ? undefined : path;
   }
 
-  async #refreshRanking(timeoutMs, extraHeaders) {
+  async #refreshRanking(timeoutMs, extraHeaders, isBackground) {
     const known = this.#ranking;
     const headers = { ...extraHeaders, "payloads-tag": known.payloads_tag ?? "", "ranking-tag": known.ranking_tag ?? "" };
     const [requestedS, knownVersion] = [uptime(), this.#ranking.view_version];
     const knownCatalogueVersion = getCatalogueVersion(this.#ranking);
-    const [reply, previous] = [await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers), this.#ranking];
-    if (isOlder(reply.view_version, knownVersion) || isOlder(getCatalogueVersion(reply), knownCatalogueVersion)) {
-      await this.#refreshAllowedOffers(timeoutMs);
+    const reply = await this.#callAgent("/v2/ranking", undefined, timeoutMs, headers, isBackground);
+    const previous = this.#ranking;
+    const isBehind = isOlder(reply.view_version, knownVersion) || isOlder(getCatalogueVersion(reply), knownCatalogueVersion);
+    if (isBehind && reply.store_tag === known.store_tag) { // Another store's versions say nothing about these.
+      await this.#refreshAllowedOffers(timeoutMs, isBackground);
       throw new Error("its view is older than the terminal's");
     }
     const [[instanceId, number], previousRevision] = [reply.offers_revision, previous.offers_revision];
     const isOvertaken = instanceId === previousRevision?.[0] && number < previousRevision[1];
-    if (isOvertaken || isOlder(reply.view_version, previous.view_version)) return;
-    const [offers, level_ranks] = reply.is_unchanged
-      ? [shiftEnds(known.offers, known.time_s - reply.time_s), known.level_ranks]
-      : [[...reply.offers, ...reply.substitute_offers], reply.level_ranks];
-    this.#ranking = { ...reply, offers, level_ranks, payloads: reply.payloads ?? known.payloads, requestedS };
+    if (isOvertaken || (reply.store_tag === previous.store_tag && isOlder(reply.view_version, previous.view_version))) return;
+    const { level_ranks, capped_offer_ids } = reply.is_unchanged ? known : reply;
+    const listedOffers = [...reply.offers, ...reply.substitute_offers];
+    const offers = reply.is_unchanged ? shiftEnds(known.offers, known.time_s - reply.time_s) : listedOffers;
+    const payloads = reply.payloads ?? known.payloads;
+    this.#ranking = { ...reply, offers, level_ranks, capped_offer_ids, payloads, requestedS };
     if (describeRevision(reply) === describeRevision(previous)) return;
     this.#rankingSave = Promise.race([this.saveState(), sleep(this.#options.timeoutMs, false, { ref: false })]);
   }
@@ -367,12 +373,23 @@ export class Terminal {
     return reply.save_progress;
   }
 
-  async #callAgent(path, message, timeoutMs, extraHeaders) {
+  async #callAgent(path, message, timeoutMs, extraHeaders, isBackground = false) {
     const headers = { ...buildHeaders(), ...extraHeaders };
     const options = { method: message ? "POST" : "GET", headers, body: JSON.stringify(message) };
-    const response = await fetch(this.#options.url + path, { ...options, signal: AbortSignal.timeout(timeoutMs) });
-    if (!response.ok) throw new Error((await response.json()).error);
-    return response.json();
+    const [controller, chunks] = [new AbortController(), []];
+    const timer = setTimeout(() => controller.abort(), timeoutMs);
+    try {
+      const response = await fetch(this.#options.url + path, { ...options, signal: controller.signal });
+      for await (const chunk of response.body) {
+        chunks.push(chunk);
+        if (isBackground) timer.refresh(); // A large ranking on a slow link must arrive, because it can hold a recall.
+      }
+      const reply = JSON.parse(Buffer.concat(chunks));
+      if (!response.ok) throw new Error(reply.error);
+      return reply;
+    } finally {
+      clearTimeout(timer);
+    }
   }
 }
 

@@ -20,6 +20,7 @@ from fedbandit.client.coupons import count_history, totals_files, totals_sum
 from fedbandit.client.coupons.coupon_codes import Coupon, compute_store_tag
 from fedbandit.client.coupons.kept_outcomes import KeptOutcome, read_kept_outcomes
 from fedbandit.client.coupons.revisions import Part, format_revisions, parse_revisions
+from fedbandit.client.coupons.totals_export import read_store_rows
 from fedbandit.client.coupons.totals_files import EXPORT_NAMES, TotalsRow, format_csv
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
 from fedbandit.client.storage.database import Database
@@ -177,17 +178,52 @@ def test_redemption_that_release_0_4_has_kept_counts_once(store):
         assert read_counts(store) == {(get_day(store.clock.true_s), ""): (0, 1)}
 
 
-def test_report_corrects_the_day_and_the_offer_of_a_misread_scan_also_in_the_log(coordinator, tmp_path):
+def test_print_counts_only_by_its_report_which_corrects_a_misread_scan(coordinator, tmp_path):
     store = Store(coordinator, tmp_path / "state", decision_log_path=tmp_path / "log")
     now_s, decision = store.clock.true_s, OfflineDecision(PREFIX, 0, "apple")
+    days = get_day(now_s - 2 * DAY_S), get_day(now_s - DAY_S)
     decision_id = store.client.import_decision(decision._replace(offer_id="app"), now_s - DAY_S, is_provisional=True)
     store.client.import_outcome(decision_id, True, now_s - DAY_S)
+    assert read_counts(store) == {(days[1], "app"): (0, 1)}
+    store.start_client()
     store.client.import_decision(decision, now_s - 2 * DAY_S)
-    days = get_day(now_s - 2 * DAY_S), get_day(now_s - DAY_S)
     assert read_counts(store) == {(days[0], "apple"): (1, 0), (days[1], "apple"): (0, 1)}
     events = [json.loads(line) for line in (tmp_path / "log").read_text().splitlines()]
-    logged = [(each["event"], get_day(each["time_s"])) for each in events]
-    assert logged == [("decision", days[1]), ("outcome", days[1]), ("correction", days[0])]
+    assert [(each["event"], get_day(each["time_s"])) for each in events] == [
+        ("outcome", days[1]),
+        ("decision", days[0]),
+    ]
+
+
+@pytest.mark.parametrize("is_delivered_twice", [False, True])
+def test_print_of_a_moved_terminal_counts_once(store, tmp_path, is_delivered_twice):
+    config, decision = create_config(store_id="other"), OfflineDecision(PREFIX, 0, "apple")
+    other = Store(Coordinator(store.clock, segments={"other": "all"}), tmp_path / "other", config=config)
+    for each in (other, other, *[store] * is_delivered_twice):
+        each.client.import_decision(decision)
+        write_journal(each)
+        each.restart_after_crash()
+    assert other.client.record_outcome(f"{PREFIX}-0", True) == "foreign"
+    other.client.close()
+    paths = export_totals(store, tmp_path / "exports"), tmp_path / "other.csv"
+    write_export(paths[1], read_store_rows("other", other.directory))
+    assert sum_by_day(*paths) == {(get_day(store.clock.true_s), "apple"): (1, 0)}
+
+
+def test_terminals_time_counts_while_no_view_has_confirmed_the_agents_slow_clock(store):
+    store.link.is_down = True
+    store.reboot_machine(2 * DAY_S, wall_error_s=-2 * DAY_S)
+    decision_id = store.client.import_decision(OfflineDecision(PREFIX, 0, "apple"), store.clock.true_s)
+    store.client.import_outcome(decision_id, True, store.clock.true_s)
+    assert read_counts(store) == {(get_day(store.clock.true_s), "apple"): (1, 1)}
+
+
+def test_redemption_that_a_terminal_took_within_its_window_is_not_late(store):
+    decisions, time_s = [store.client.select_offer() for _ in range(2)], store.clock.true_s
+    store.skip_time(DAY_S)
+    for decision, delay_s in zip(decisions, (1, HOUR_S), strict=True):
+        store.client.import_outcome(decision.decision_id, True, time_s + delay_s)
+    assert store.status.late_redemption_count == 1
 
 
 def test_journal_keeps_its_days_through_a_long_downtime(coordinator, tmp_path):

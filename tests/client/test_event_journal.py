@@ -304,3 +304,15 @@ def test_damaged_file_yields_only_a_prefix_of_its_events(tmp_path):
         assert restarted.events == events[: len(restarted.events)]
         loaded_counts.add(len(restarted.events))
     assert loaded_counts == set(range(7))
+
+
+def test_event_stays_in_the_files_until_a_synced_commit_holds_it(tmp_path):
+    """An export may have synced it there."""
+    journal = EventJournal(tmp_path, lambda: True)
+    for index in range(6):
+        journal.events.append(OutcomeEvent(0.0, str(index), True))
+        journal.write_events()
+        journal.save_position(Records())
+        journal.confirm_commit(journal.snapshot_position)
+    (restarted := EventJournal(tmp_path, lambda: True)).load_events(Records())
+    assert [each.reference for each in restarted.events] == list("012345")

@@ -1,18 +1,23 @@
 """One table of scenarios for `StoreClient`, `TerminalClient` and examples/terminal.mjs."""
 
 import json
+import os
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 
 from fedbandit import TerminalClient
 from fedbandit.client.terminal.report_queue import MAX_QUEUED_REPORT_COUNT
 from fedbandit.client.terminal.terminal_state import TerminalStateFile
+from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError
 from tests.client import test_terminal_faults
-from tests.client.harness import OFFER_IDS
+from tests.client.harness import OFFER_IDS, Coordinator, Store, create_config
 from tests.client.test_agent import EXAMPLE_PATH
 from tests.client.test_terminal_faults import wait_for_delivery
 from tests.waiting import wait_until
@@ -196,6 +201,62 @@ def test_blocklist_without_the_agent(store, agent, client, change_file, expected
     if path.parent.is_symlink():
         path.parent.unlink()
         path.parent.with_name("unmounted").rename(path.parent)
+
+
+needs_terminal = pytest.mark.parametrize("adapter_class", [PythonAdapter, pytest.param(NodeAdapter, marks=needs_node)])
+
+
+@needs_terminal
+def test_moved_terminal_serves_the_new_stores_offers_although_its_view_is_older(
+    store, agent, start_client, tmp_path, adapter_class
+):
+    coordinator = Coordinator(store.clock, catalogue=Catalogue((Offer("dates"),)), segments={"other": "all"})
+    other = Store(coordinator, tmp_path / "other", config=create_config(store_id="other"))
+    store.skip_time(61)
+    assert other.status.view_version < store.status.view_version
+    first = start_client(adapter_class)
+    first.deliver_reports() if adapter_class is NodeAdapter else first.client.close()
+    with other.client as agent.client:
+        moved = start_client(adapter_class)
+        for agent.is_down in (False, True):
+            assert moved.select_offer()[1] == "dates"
+
+
+@needs_terminal
+def test_level_of_a_capped_offer_survives_a_request_that_is_too_large(store, start_client, monkeypatch, adapter_class):
+    store.coordinator.apply_change(UpsertOffers((Offer("dates", print_cap=1_000, end_s=store.clock.true_s + 9e4),)))
+    store.skip_time(61)
+    checkouts, decide_checkout = [], store.client.decide_checkout
+    monkeypatch.setattr(store.client, "decide_checkout", lambda each: checkouts.append(each) or decide_checkout(each))
+    start_client(adapter_class).select_offer("card", {f"{index:064}": 1 for index in range(20_000)} | {"dates": 2})
+    assert checkouts[0].match_levels["dates"] == 2
+
+
+@needs_terminal
+def test_slow_ranking_arrives_while_each_part_is_in_time(agent, start_client, adapter_class):
+    def slow_down_reply(handler):
+        def write_slowly(content):
+            for index in range(6, 0, -1):
+                handler.connection.sendall(content[-index - 1 if index < 6 else 0 : -index])
+                time.sleep(1)
+            handler.connection.sendall(content[-1:])
+
+        if handler.path == "/v2/ranking":
+            handler.wfile = SimpleNamespace(write=write_slowly, flush=lambda: None, close=lambda: None, closed=True)
+
+    agent.on_request = slow_down_reply
+    assert_connected(start_client(adapter_class))
+
+
+def test_terminal_reports_a_blocklist_that_its_user_may_not_read(store, start_client, monkeypatch):
+    def stat_or_fail(path, **options):
+        if path == f"{store.directory}/.":
+            raise PermissionError
+        return stat(path, **options)
+
+    stat = os.stat
+    monkeypatch.setattr(os, "stat", stat_or_fail)
+    assert "offline decisions ignore it" in start_client(PythonAdapter).client.get_status().last_error
 
 
 def list_report_ids(count):

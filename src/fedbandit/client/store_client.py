@@ -260,7 +260,7 @@ class StoreClient:
     ) -> str:
         """Register a private decision that a terminal made by itself, once. Return its ID for `record_outcome`.
 
-        Set `is_provisional` if `decision` and `time_s` are those of an outcome. The decision's report corrects them.
+        Set `is_provisional` if `decision` and `time_s` are those of an outcome. It then counts no print.
         """
         self._process.check_owner()
         return self._decider.import_decision(decision, time_s, is_provisional)

@@ -185,7 +185,7 @@ def print_totals(
         if has_files:
             click.echo(f"Summed {totals.file_count:,} files, which name {totals.store_count:,} stores.", err=True)
         if totals.repeated_count:
-            click.echo(f"{totals.repeated_count:,} events that restored stores had repeated count once.", err=True)
+            click.echo(f"{totals.repeated_count:,} events that were reported twice count once.", err=True)
 
 
 def _is_store_config(path: Path) -> bool:

@@ -168,7 +168,9 @@ class Ranking(msgspec.Struct, frozen=True):
     """As in a decision."""
     ranking_tag: Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
     is_unchanged: bool = False
-    """The request has stated `ranking_tag`, so `offers`, `substitute_offers` and `level_ranks` are omitted."""
+    """The request has stated `ranking_tag`, so `offers`, `level_ranks` and `capped_offer_ids` are omitted."""
+    capped_offer_ids: list[str] = []
+    """Only the agent serves them. A terminal keeps them when it shortens a request."""
 
     @property
     def catalogue_version(self) -> ViewVersion | None:
@@ -199,6 +201,7 @@ class Ranking(msgspec.Struct, frozen=True):
             offers=lists.offers,
             substitute_offers=lists.substitute_offers,
             level_ranks=lists.level_ranks,
+            capped_offer_ids=lists.capped_offer_ids,
             payloads=payloads,
             is_unchanged=False,
         )
@@ -241,7 +244,13 @@ class Ranking(msgspec.Struct, frozen=True):
     def has_same_revision(self, other: "Ranking") -> bool:
         return (self.view_version, self.offers_revision) == (other.view_version, other.offers_revision)
 
+    def is_of_other_store(self, other: "Ranking") -> bool:
+        """The versions of two stores' rankings say nothing about each other."""
+        return other.store_tag is not None and self.store_tag != other.store_tag
+
     def is_older_than(self, other: "Ranking") -> bool:
+        if self.is_of_other_store(other):
+            return False
         if self.view_version != other.view_version:
             return (self.view_version or ()) < (other.view_version or ())
         revision, other_revision = self.offers_revision or ("", 0), other.offers_revision or ("", 0)

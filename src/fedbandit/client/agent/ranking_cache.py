@@ -37,7 +37,7 @@ class RankingCache:
                 time_s = self._ranking.time_s or time_s
             ranking = self._ranking
         if known_tag == ranking.ranking_tag:
-            ranking = replace(ranking, offers=[], level_ranks=[], is_unchanged=True)
+            ranking = replace(ranking, offers=[], level_ranks=[], capped_offer_ids=[], is_unchanged=True)
         return replace(ranking.advance_time(time_s), view_age_s=status.view_age_s), status
 
     def _is_current(self, revision: api.OffersRevision, status: StoreStatus, time_s: float) -> bool:
@@ -62,6 +62,7 @@ class RankingCache:
             payloads_tag=ranking.payloads.tag,
             time_s=ranking.time_s,
             uses_existing_system=ranking.uses_existing_system,
+            capped_offer_ids=ranking.capped_offer_ids,
             ranking_tag=f"{revision[0]}{self._build_count:x}",
         )
         self._built_real_s = time.monotonic()

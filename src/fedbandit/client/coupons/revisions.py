@@ -11,6 +11,7 @@ import re
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from fedbandit.client.coupons.coupon_codes import Coupon
 from fedbandit.client.coupons.daily_totals import SERIES_ID_BYTES
 
 FINGERPRINT_LENGTH = 12
@@ -19,7 +20,7 @@ MAX_CELL_LENGTH = 30_000
 _MAX_PART_FINGERPRINT_LENGTH = 2_000 * FINGERPRINT_LENGTH
 _PART_PATTERN = re.compile(
     rf"[rR]([0-9a-fA-F]{{{2 * SERIES_ID_BYTES}}})-([0-9]{{1,18}})(?::(-?[0-9]{{1,15}}):(-?[0-9]{{1,15}}))?"
-    rf"(?:/((?:[PpRr][A-Za-z0-9_-]{{{FINGERPRINT_LENGTH - 1}}})++))?"
+    rf"(?:/((?:[MPRr][A-Za-z0-9_-]{{{FINGERPRINT_LENGTH - 1}}})++))?"
 )
 """No spreadsheet program takes it for a number or a date."""
 
@@ -35,16 +36,18 @@ class Part(NamedTuple):
     fingerprints: str = ""
 
 
-def compute_fingerprint(secret: bytes, decision_id: str, is_redemption: bool, step: int) -> str:
-    """Return P for a print or R for a redemption, in lowercase for a correction, and 66 bits of a keyed hash.
+def compute_fingerprint(secret: bytes, store_tag: str, decision_id: str, is_redemption: bool, step: int) -> str:
+    """Return a letter and 66 bits of a hash. R is a redemption, r its correction, P a print, and M a moved terminal's.
 
-    Without the store's `secret`, it cannot be matched with a coupon code or a customer.
+    Without the store's `secret`, a redemption cannot be matched with a coupon code or a customer. A print's hash has no
+    key, because it must be the same in two stores, and whoever has the code has the printed offer too.
     """
-    digest = hashlib.blake2b(decision_id.encode(), key=secret, person=b"totals", digest_size=9).digest()
-    letter = "R" if is_redemption else "P"
-    return (letter if step > 0 else letter.lower()) + base64.urlsafe_b64encode(digest)[
-        : FINGERPRINT_LENGTH - 1
-    ].decode()
+    if is_redemption:
+        letter = "R" if step > 0 else "r"
+    else:
+        letter = "M" if (coupon := Coupon.parse_reference(decision_id)) and coupon.store_tag != store_tag else "P"
+    digest = hashlib.blake2b(decision_id.encode(), key=secret * is_redemption, person=b"totals", digest_size=9).digest()
+    return letter + base64.urlsafe_b64encode(digest)[: FINGERPRINT_LENGTH - 1].decode()
 
 
 def split_fingerprints(text: str) -> list[str]:

@@ -7,6 +7,7 @@ from datetime import date
 from pathlib import Path
 
 from fedbandit.client.coupons.count_history import read_history
+from fedbandit.client.coupons.coupon_codes import compute_store_tag
 from fedbandit.client.coupons.daily_totals import DailyTotals, DaySeries
 from fedbandit.client.coupons.revisions import Part, compute_fingerprint, format_revisions
 from fedbandit.client.coupons.totals_files import TotalsRow
@@ -32,17 +33,18 @@ def read_store_rows(store_id: str, state_directory: Path) -> Iterator[TotalsRow]
         totals.apply_count(count)
     totals.save_state(changes)
     records.apply_changes(changes)
-    fingerprints = _compute_fingerprints(records)
+    fingerprints = _compute_fingerprints(records, compute_store_tag(store_id))
     return (
         row for day, series in totals.list_days().items() for row in _list_rows(store_id, day, series, fingerprints)
     )
 
 
-def _compute_fingerprints(records: Records) -> _Fingerprints:
+def _compute_fingerprints(records: Records, store_tag: str) -> _Fingerprints:
     secret, fingerprints = records.decode_section(Section.KEY_SECRET, bytes), defaultdict(list)
     for series_id, day, offer_id, is_redemption, step, decision_id in read_history(records):
         if secret and decision_id:
-            fingerprints[series_id, day, offer_id].append(compute_fingerprint(secret, decision_id, is_redemption, step))
+            fingerprint = compute_fingerprint(secret, store_tag, decision_id, is_redemption, step)
+            fingerprints[series_id, day, offer_id].append(fingerprint)
     return fingerprints
 
 

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedbandit.client.coupons.revisions import Part, parse_revisions, split_fingerprints
+from fedbandit.client.coupons.revisions import FINGERPRINT_LENGTH, Part, parse_revisions, split_fingerprints
 from fedbandit.client.coupons.totals_files import KEY_NAMES, TotalsRow
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import InputError, StorageError
@@ -33,6 +33,10 @@ CREATE TABLE series (day TEXT, series_id TEXT, store_key TEXT, body BLOB, UNIQUE
 CREATE INDEX stores ON series (store_key);
 CREATE TABLE sums (a TEXT, b TEXT, c TEXT, prints INTEGER, redemptions INTEGER, PRIMARY KEY (a, b, c)) WITHOUT ROWID;
 """
+
+
+_EventCounts = Counter[tuple[str, str, str | None]]
+"""How often one event counts, by store, day and offer."""
 
 
 class _Series(msgspec.Struct, array_like=True):
@@ -72,6 +76,8 @@ class TotalsSum:
         """By whether it has sums, and not stores' days, the first such file."""
         self._store_paths: dict[tuple[str, bool], tuple[str, Path]] = {}
         """By a store's ID without leading zeros, and whether its rows have revisions, its ID and first such file."""
+        self._moved_events: set[str] = set()
+        """The fingerprints, as M and as P, of the prints that terminals have reported in another store."""
         self.file_count = self.store_count = self.repeated_count = 0
         """`compute_sums` sets the last two."""
         with _convert_errors():
@@ -91,6 +97,7 @@ class TotalsSum:
     def compute_sums(self) -> Iterator[tuple[object, ...]]:
         """Return the keys, the prints and the redemptions, in the order of the keys. Call it once."""
         first_day, store_ids = str(self._first_day), set()
+        moved_counts: defaultdict[str, _EventCounts] = defaultdict(Counter)
         with _convert_errors():
             rows = self._database.execute("SELECT store_key, day, body FROM series ORDER BY store_key")
             for _, store_rows in itertools.groupby(rows, lambda row: row[0]):
@@ -98,10 +105,13 @@ class TotalsSum:
                 for day, series in (each for each in days if each[0] >= first_day):
                     store_ids.add(series.store_id)
                     self._add_counts(series.store_id, day, series.counts)
-                for (store_id, day, offer_id, is_redemption), step in _list_corrections(days):
-                    if day >= first_day:
-                        self._add_counts(store_id, day, {offer_id: (0, step) if is_redemption else (step, 0)})
-                        self.repeated_count -= step
+                for event, counts in _group_events(days, self._moved_events).items():
+                    if event in self._moved_events:
+                        moved_counts[event].update(counts)
+                    else:
+                        self._remove_repeats(event, counts)
+            for event, counts in moved_counts.items():
+                self._remove_repeats(event, counts)
             self.store_count = len(store_ids)
             self._flush_sums()
             columns = ", ".join("abc"[: len(self._key_indexes)])
@@ -145,6 +155,9 @@ class TotalsSum:
     def _add_series(self, day: date, series_id: str, series: _Series) -> None:
         """The comparison omits the store's ID, whose leading zeros a spreadsheet can drop."""
         series.normalize_ids()
+        for text in (each for each in series.fingerprints.values() if "M" in each[::FINGERPRINT_LENGTH]):
+            moved = [each for each in split_fingerprints(text) if each[0] == "M"]
+            self._moved_events.update(moved, map(_get_event, moved))
         key = series_id, str(day)
         if row := self._database.execute("SELECT body FROM series WHERE series_id = ? AND day = ?", key).fetchone():
             known = _decode_series(row[0])
@@ -165,6 +178,16 @@ class TotalsSum:
             " ON CONFLICT (series_id, day) DO UPDATE SET body = excluded.body",
             (*key, series.store_id.lstrip("0"), zlib.compress(encode_message(series), 1)),
         )
+
+    def _remove_repeats(self, event: str, counts: _EventCounts) -> None:
+        if counts.total() <= 0:  # The event's first count is older than its store's fingerprints.
+            return
+        # A count without an offer is that of a redemption whose decision was not reported yet.
+        counts[min(+counts, key=lambda row: (not row[2], row[1], row))] -= 1
+        for (store_id, day, offer_id), count in counts.items():
+            if count and day >= str(self._first_day):
+                self._add_counts(store_id, day, {offer_id: (0, -count) if event[0] == "R" else (-count, 0)})
+                self.repeated_count += count
 
     def _add_counts(self, store_id: str | None, day: str, counts: dict[str | None, tuple[int, int]]) -> None:
         sums, (store_key, day_key) = self._sums, (0 in self._key_indexes and store_id, 1 in self._key_indexes and day)
@@ -217,24 +240,24 @@ def _parse_parts(path: Path, row: TotalsRow) -> list[Part]:
         ) from None
 
 
-def _list_corrections(days: list[tuple[str, _Series]]) -> Iterator[tuple[tuple[str, str, str | None, bool], int]]:
-    """Take one store's series. Yield a store, a day, an offer and whether it is a redemption, with the count to add."""
+def _get_event(fingerprint: str) -> str:
+    return ("R" if fingerprint[0] in "Rr" else "P") + fingerprint[1:]
+
+
+def _group_events(days: list[tuple[str, _Series]], moved_events: set[str]) -> dict[str, _EventCounts]:
+    """Take one store's series. Return the counts of the events that are repeated in them, or in `moved_events`."""
     texts = [(series.store_id, day, *each) for day, series in days for each in series.fingerprints.items()]
     fingerprints = split_fingerprints("".join(text for *_, text in texts))
-    if len(set(fingerprints)) == len(fingerprints):
-        return
-    repeated = {each[0].upper() + each[1:] for each, count in Counter(fingerprints).items() if count > 1}
-    counts: defaultdict[str, Counter[tuple[str, str, str | None]]] = defaultdict(Counter)
-    for store_id, day, offer_id, text in texts:
+    distinct = set(fingerprints)
+    selected = {_get_event(each) for each in distinct & moved_events}
+    if len(distinct) < len(fingerprints):
+        selected.update(_get_event(each) for each, count in Counter(fingerprints).items() if count > 1)
+    counts: defaultdict[str, _EventCounts] = defaultdict(Counter)
+    for store_id, day, offer_id, text in texts if selected else ():
         for each in split_fingerprints(text):
-            if (event := each[0].upper() + each[1:]) in repeated:
-                counts[event][store_id, day, offer_id] += 1 if each[0].isupper() else -1
-    for event, rows in counts.items():
-        if rows.total() > 0:  # Otherwise the event's first count is older than its store's fingerprints.
-            # A count without an offer is that of a redemption whose decision was not reported yet.
-            first = min(+rows, key=lambda row: (not row[2], row[1], row))
-            rows[first] -= 1
-            yield from (((*row, event[0] == "R"), -count) for row, count in rows.items() if count)
+            if (event := _get_event(each)) in selected:
+                counts[event][store_id, day, offer_id] += -1 if each[0] == "r" else 1
+    return counts
 
 
 def _decode_series(body: bytes) -> _Series:

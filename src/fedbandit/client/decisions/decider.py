@@ -308,7 +308,9 @@ class Decider:
         with self._lock:
             offers, time_s = self._rank_offers(), self._timeline.get_campaign_s()
             scores = self._learner.compute_level_values([] if self._is_holdout else [each.offer_id for each in offers])
-            return TerminalRanking(offers, scores, self._payloads, time_s, self._uses_existing_system)
+            return TerminalRanking(
+                offers, scores, self._payloads, time_s, self._uses_existing_system, list(self._capped_offers)
+            )
 
     def get_allowed_offers(self, offer_ids: list[str]) -> AllowedOffers:
         blocked_ids = self._blocklist.match_offers(offer_ids)[0]
@@ -520,9 +522,13 @@ class Decider:
         return Decision(decision_id, offer_id, view.version, view_age_s, payload, self._uses_existing_system)
 
     def _compute_age_s(self, time_s: float) -> float:
-        """A time in the future, or before every decision that the store can hold, comes from a wrong clock."""
+        """A time in the future, or before every decision that the store can hold, comes from a wrong clock.
+
+        Until a view confirms this machine's time, that clock is more likely its own: one without a battery boots late.
+        """
         age_s = self._timeline.get_campaign_s() - time_s
-        return age_s if 0 <= age_s <= OFFLINE_RETENTION_S else 0.0
+        min_age_s = -OFFLINE_RETENTION_S if self._timeline.follows_wall_clock else 0.0
+        return age_s if min_age_s <= age_s <= OFFLINE_RETENTION_S else 0.0
 
     def _count_earlier_outcomes(self) -> None:
         """Release 0.4.0 counted no outcome that waits for its terminal's report."""
@@ -566,17 +572,18 @@ class Decider:
 
     def _import_decision(self, decision: OfflineDecision, now_s: float, age_s: float, is_provisional: bool) -> str:
         decision_id, offer_id, level = f"{decision.prefix}-{decision.number}", decision.offer_id, decision.match_level
-        coupon, time_s = Coupon.parse_reference(decision_id), now_s - age_s + self._open.campaign_offset_s
+        coupon = Coupon.parse_reference(decision_id)
         if coupon is not None and coupon.store_tag != self._store_tag:
-            return decision_id
-        if not self._open.has_decision(decision):
+            coupon, is_new = None, not is_provisional and self._open.add_foreign_print(decision, now_s, age_s)
+        elif is_new := not self._open.has_decision(decision):
             self._open.import_decision(decision, now_s, self._max_window_s, age_s, is_provisional)
-            if self._decision_log is not None:
-                self._decision_log.add_decision(time_s, decision_id, offer_id, False, level)
-        elif is_provisional or not self._open.correct_print(decision, now_s - age_s):
+        else:
+            is_new = not is_provisional and self._open.confirm_decision(decision, now_s - age_s)
+        if not is_new:
             return decision_id
-        elif self._decision_log is not None:
-            self._decision_log.add_correction(time_s, decision_id, offer_id)
+        if self._decision_log is not None and not is_provisional:
+            time_s = now_s - age_s + self._open.campaign_offset_s
+            self._decision_log.add_decision(time_s, decision_id, offer_id, False, level)
         if coupon is not None and (outcome := self._kept.take_outcome(coupon.code)) is not None:
             self._open.record_outcome(decision_id, outcome.redeemed, now_s, day=outcome.day)
             if outcome.redeemed:

@@ -32,8 +32,8 @@ class Block(msgspec.Struct, array_like=True, gc=False):
     """Each decision's match level. It is empty in a block of release 0.3.0 or earlier."""
     uncoded_offer_ids: dict[int, str] = {}
     """By index, the offers of a terminal's decisions that had no code. Only catalogues may issue one."""
-    provisional_prints: dict[int, tuple[int, str]] = {}
-    """By index, the day and the offer in the totals of a terminal's decision that is known only from its outcome."""
+    provisional_counts: dict[int, tuple[int, str] | None] = {}
+    """By index, a terminal's decisions that are known only from an outcome, with a redemption's day and offer."""
 
     def __post_init__(self) -> None:
         self.levels += bytes([NO_MATCH_LEVEL]) * (len(self.states) - len(self.levels))

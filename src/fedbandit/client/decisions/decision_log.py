@@ -38,13 +38,7 @@ class _WithdrawalEvent(msgspec.Struct, tag_field="event", tag="withdrawal", gc=F
     decision_id: str
 
 
-class _CorrectionEvent(msgspec.Struct, tag_field="event", tag="correction", gc=False):
-    time_s: float
-    decision_id: str
-    offer_id: str
-
-
-_Event = _DecisionEvent | _OutcomeEvent | _WithdrawalEvent | _CorrectionEvent
+_Event = _DecisionEvent | _OutcomeEvent | _WithdrawalEvent
 _DECODER = msgspec.json.Decoder(_Event)
 
 
@@ -84,9 +78,6 @@ class DecisionLog:
 
     def add_withdrawal(self, time_s: float, decision_id: str) -> None:
         self._events.append(_WithdrawalEvent(time_s, decision_id))
-
-    def add_correction(self, time_s: float, decision_id: str, offer_id: str) -> None:
-        self._events.append(_CorrectionEvent(time_s, decision_id, offer_id))
 
     def mark_events_as_replayed(self) -> None:
         """Lines are written before their commit, so the file may already end with the events that were added so far."""

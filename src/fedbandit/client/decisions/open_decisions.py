@@ -56,7 +56,7 @@ class OpenDecisions:
         totals: Counts each decision and redemption once. The owner saves it with each snapshot.
         campaign_offset_s: Campaign time minus elapsed time, for `totals`. The owner keeps it current.
         window_history: The owner records the longest of `windows_s` in it with each snapshot.
-        late_redemption_count: The redemptions that were reported after their window.
+        late_redemption_count: The redemptions that were taken after their window.
     """
 
     def __init__(
@@ -127,12 +127,47 @@ class OpenDecisions:
         age_s: float = 0.0,
         is_provisional: bool = False,
     ) -> str:
-        """Register `decision` unless it is known, and return its ID for `record_outcome`."""
+        """Register `decision` unless it is known, and return its ID for `record_outcome`.
+
+        The print of a provisional one does not count, because the store may have counted and then forgotten it.
+        """
+        decision_id = f"{decision.prefix}-{decision.number}"
+        if not self.has_decision(decision):
+            block = self._add_entry(decision, now_s, max_window_s)
+            if is_provisional:
+                block.provisional_counts[decision.number] = None
+            else:
+                self.totals.add_count(self.find_day(now_s - age_s), decision.offer_id, False, 1, decision_id)
+        return decision_id
+
+    def confirm_decision(self, decision: OfflineDecision, time_s: float) -> bool:
+        """Count the print of a provisional decision by its own report. Return False if it is not provisional."""
+        block, decision_id = self._blocks[decision.prefix], f"{decision.prefix}-{decision.number}"
+        if decision.number not in block.provisional_counts:
+            return False
+        self._mark_changed(block)
+        self.totals.add_count(self.find_day(time_s), decision.offer_id, False, 1, decision_id)
+        redemption = block.provisional_counts.pop(decision.number)
+        if redemption is not None and redemption[1] != decision.offer_id:  # The outcome's ID was misread.
+            self.totals.add_count(redemption[0], decision.offer_id, True, 1, decision_id)
+            self.totals.add_count(*redemption, True, -1, decision_id)
+        return True
+
+    def add_foreign_print(self, decision: OfflineDecision, now_s: float, age_s: float) -> bool:
+        """Count, once, what a terminal has printed for its previous store. Return whether it is new.
+
+        Its block has another prefix and no offer, so it takes no outcome and teaches the learner nothing.
+        """
+        if self.has_decision(marker := OfflineDecision(f"{decision.prefix}m", decision.number, "")):
+            return False
+        self._add_entry(marker, now_s, 0.0)
+        decision_id = f"{decision.prefix}-{decision.number}"
+        self.totals.add_count(self.find_day(now_s - age_s), decision.offer_id, False, 1, decision_id)
+        return True
+
+    def _add_entry(self, decision: OfflineDecision, now_s: float, max_window_s: float) -> Block:
         prefix, index, offer_id, level = decision
-        decision_id = f"{prefix}-{index}"
         block = self._blocks.get(prefix) or self._create_block(prefix, now_s)
-        if self.has_decision(decision):
-            return decision_id
         self._mark_changed(block)
         block.end_s = max(block.end_s, now_s + max_window_s + _END_SLACK_S)
         added_count = max(0, index + 1 - len(block.states))
@@ -144,30 +179,8 @@ class OpenDecisions:
             block.uncoded_offer_ids[index] = offer_id
         ENTRY.pack_into(block.entries, index * ENTRY.size, offer_code, now_s - block.start_s)
         block.states[index], block.levels[index] = PENDING, level
-        self.totals.add_count(day := self.find_day(now_s - age_s), offer_id, False, 1, decision_id)
-        if is_provisional:
-            block.provisional_prints[index] = day, offer_id
         self._learner.add_decision(offer_id, level)
-        return decision_id
-
-    def correct_print(self, decision: OfflineDecision, time_s: float) -> bool:
-        """Move a provisional print to the day and the offer of its own report. Return whether they differ.
-
-        The outcome that was counted with it keeps its day.
-        """
-        block, decision_id = self._blocks[decision.prefix], f"{decision.prefix}-{decision.number}"
-        if decision.number not in block.provisional_prints:
-            return False
-        self._mark_changed(block)
-        (old_day, old_offer_id), day = block.provisional_prints.pop(decision.number), self.find_day(time_s)
-        if (old_day, old_offer_id) == (day, decision.offer_id):
-            return False
-        self.totals.add_count(day, decision.offer_id, False, 1, decision_id)
-        self.totals.add_count(old_day, old_offer_id, False, -1, decision_id)
-        if old_offer_id != decision.offer_id and block.states[decision.number] >= REDEEMED:
-            self.totals.add_count(old_day, decision.offer_id, True, 1, decision_id)
-            self.totals.add_count(old_day, old_offer_id, True, -1, decision_id)
-        return True
+        return block
 
     def record_outcome(
         self, decision_id: str, redeemed: bool, now_s: float, age_s: float = 0.0, day: int = 0
@@ -196,7 +209,9 @@ class OpenDecisions:
         day = day or self.totals.find_day(now_s - age_s + self.campaign_offset_s)
         billed_id = offer_id or block.uncoded_offer_ids.get(index, "")
         self.totals.add_count(day, billed_id, True, 1, f"{prefix}-{index_text}")  # No subclass of `str` is encoded.
-        self.late_redemption_count += delay_s > self.windows_s.get(offer_id, delay_s)
+        if index in block.provisional_counts:
+            block.provisional_counts[index] = day, billed_id
+        self.late_redemption_count += delay_s - age_s > self.windows_s.get(offer_id, delay_s)
         return _RECORDED
 
     def is_not_redeemed(self, decision_id: str) -> bool:

@@ -18,6 +18,7 @@ class TerminalRanking(NamedTuple):
     time_s: float
     """Campaign time."""
     uses_existing_system: bool
+    capped_offer_ids: list[str]
 
     def rank_levels(self) -> list[list[int]]:
         """Return each score's rank among all of them, from 0 for the highest. Ranks encode in fewer bytes."""

@@ -1,7 +1,7 @@
 """A terminal's traffic with the agent: checkouts, a refresh of the ranking each second, and its departure.
 
 Invariants:
-- `dated_ranking` is at least as new as every decision that was returned, and its version never decreases.
+- `dated_ranking` is at least as new as every decision that was returned, and within a store its version never falls.
 - No request depends on an outcome or waits for a report, because the agent times its seals by them.
 """
 
@@ -116,8 +116,9 @@ class AgentLink:
         }
         ranking = self._endpoint.send_request(connection, api.RANKING_PATH, None, api.Ranking, headers)
         ranking = ranking.restore_omitted(known)
-        _check_version(ranking.view_version, known.view_version)
-        _check_version(ranking.catalogue_version, known.catalogue_version)
+        if not ranking.is_of_other_store(known):
+            _check_version(ranking.view_version, known.view_version)
+            _check_version(ranking.catalogue_version, known.catalogue_version)
         with self._ranking_lock:
             previous = self.dated_ranking.ranking
             if not ranking.is_older_than(previous):  # A checkout's refresh can overtake the regular one.

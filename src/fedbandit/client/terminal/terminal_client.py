@@ -102,6 +102,7 @@ class TerminalClient:
         self._queue = ReportQueue(0, ()) if self._state_file is None else self._state_file.queue
         self._blocklist = None if blocklist_path is None else Blocklist(Path(blocklist_path))
         self._blocked_ids: frozenset[str] | None = None
+        self._unread_blocklist_error: str | None = None
         self._id_lock = threading.Lock()
         self._get_id_stems = functools.cache(generate_id_stems)
         self._awaited_save = (saved.ranking, 0.0)
@@ -184,7 +185,7 @@ class TerminalClient:
             self._link.error or self._sender.error or (agent_error and f"the agent cannot save reports: {agent_error}"),
             *(task.error for task in (self._network_task, self._report_task, self._storage_task, self._blocklist_task)),
             None if self._state_file is None else self._state_file.error,
-            None if self._blocklist is None else self._blocklist.error,
+            self._unread_blocklist_error if self._blocklist is None else self._blocklist.error,
             f"the full queue has dropped {dropped_count} reports" if dropped_count else None,
         )
         last_error = "; ".join(filter(None, errors)) or None
@@ -241,12 +242,13 @@ class TerminalClient:
         return api.Checkout(*fields) if count is None else api.ReceiptCheckout(*fields, count=count)
 
     def _list_valid_ids(self, offer_ids: Iterable[str], max_bytes: int, added_bytes: int) -> list[str]:
-        """Return as many as fit in `max_bytes` of JSON with `added_bytes` each. Unranked IDs are dropped first."""
+        """Return as many as fit in `max_bytes` of JSON with `added_bytes` each. Unknown IDs are dropped first."""
         valid_ids = [each for each in offer_ids if _is_valid_id(each, MAX_ID_LENGTH)]
         if len(valid_ids) * (api.MAX_ENCODED_ID_BYTES + added_bytes) <= max_bytes:
             return valid_ids
-        ranked_ids = {offer.offer_id for offer in self._link.dated_ranking.ranking.offers}
-        valid_ids = sorted(valid_ids, key=lambda each: each not in ranked_ids)[:MAX_OFFER_COUNT]
+        ranking = self._link.dated_ranking.ranking
+        known_ids = {*(offer.offer_id for offer in ranking.offers), *ranking.capped_offer_ids}
+        valid_ids = sorted(valid_ids, key=lambda each: each not in known_ids)[:MAX_OFFER_COUNT]
         byte_counts = itertools.accumulate(len(JSON_ENCODER.encode(each)) + added_bytes for each in valid_ids)
         return valid_ids[: sum(byte_count <= max_bytes for byte_count in byte_counts)]
 
@@ -329,7 +331,14 @@ class TerminalClient:
             and (ranking.is_local or _is_local_host(self._endpoint.host))
         ):
             path = Path(ranking.blocklist_path)
-            self._blocklist = None if _is_missing_or_forbidden(path.parent) else Blocklist(path)
+            error = _find_access_error(path.parent)
+            self._blocklist = None if error else Blocklist(path)
+            self._unread_blocklist_error = None
+            if isinstance(error, PermissionError):
+                self._unread_blocklist_error = (
+                    f"this user may not read {path}, so offline decisions ignore it; "
+                    "make it a symbolic link to a readable file, and pass that file as blocklist_path"
+                )
         if self._blocklist is None:
             self._blocked_ids = frozenset()
         else:
@@ -350,13 +359,13 @@ def _is_local_host(host: str) -> bool:
     return True
 
 
-def _is_missing_or_forbidden(directory: Path) -> bool:
-    """Unlike `os.access`, it distinguishes an I/O error, after which `directory` may still hold a blocklist."""
+def _find_access_error(directory: Path) -> OSError | None:
+    """Return the error if `directory` is missing or forbidden. After an I/O error, it may still hold a blocklist."""
     try:
         os.stat(f"{directory}/.")
     except OSError as error:
-        return isinstance(error, FileNotFoundError | NotADirectoryError | PermissionError)
-    return False
+        return error if isinstance(error, FileNotFoundError | NotADirectoryError | PermissionError) else None
+    return None
 
 
 def _is_valid_id(identifier: object, max_length: int) -> bool:
