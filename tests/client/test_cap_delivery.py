@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 from msgspec.structs import replace
@@ -80,9 +81,28 @@ def test_print_cap_is_delivered_beside_a_redemption_cap_below_the_number_of_stor
     assert print_count == 24
 
 
-@pytest.mark.parametrize("keep_marker", [os.link, os.rename])
-def test_old_state_forfeits_its_quota_although_its_marker_keeps_inode_and_birth_time(tmp_path, keep_marker):
-    """Only the change time shows this restore, so a `chmod`, which also changes it, must forfeit the quota too."""
+@pytest.mark.parametrize("command", ["chmod -R u+x store-1", "chown -R $(id -u) store-1", "cp -al store-1 backup"])
+def test_quota_survives_a_recursive_chmod_a_chown_and_a_backup_of_hard_links(tmp_path, command):
+    if not int(subprocess.check_output(["stat", "--format=%W", tmp_path])):
+        pytest.skip("the file system has no birth times")
+    chain = Chain(tmp_path)
+    (store,) = chain.stores
+    chain.serve_all(2)
+    store.client.close()
+    (marker_path,) = store.directory.glob("marker-*")
+    change_time_ns = marker_path.stat().st_ctime_ns
+    wait_until(lambda: tmp_path.touch() or tmp_path.stat().st_ctime_ns > change_time_ns)
+    subprocess.run(command, shell=True, cwd=tmp_path, check=True)
+    assert marker_path.stat().st_ctime_ns > change_time_ns
+    store.start_client()
+    chain.serve_all()
+    assert chain.print_count == 194
+
+
+@pytest.mark.parametrize(("keep_marker", "keeps_directory"), [(os.link, False), (os.link, True), (os.rename, False)])
+def test_old_state_forfeits_its_quota_although_its_marker_keeps_inode_and_birth_time(
+    tmp_path, keep_marker, keeps_directory
+):
     chain = Chain(tmp_path)
     (store,) = chain.stores
     backup = shutil.copytree(store.directory, tmp_path / "backup", ignore=shutil.ignore_patterns("marker-*"))
@@ -92,8 +112,13 @@ def test_old_state_forfeits_its_quota_although_its_marker_keeps_inode_and_birth_
     keep_marker(marker_path, backup / marker_path.name)
     chain.serve_all()
     store.crash_client()
-    shutil.rmtree(store.directory)
-    backup.rename(store.directory)
+    if keeps_directory:
+        for path in store.directory.iterdir():
+            path.unlink()
+        shutil.copytree(backup, store.directory, copy_function=os.link, dirs_exist_ok=True)
+    else:
+        shutil.rmtree(store.directory)
+        backup.rename(store.directory)
     store.start_client()
     chain.serve_all()
     assert chain.print_count == 194

@@ -54,13 +54,12 @@ def create_learner(quotas, offer_count=3):
 def test_print_quota_is_spread_over_the_period_and_goes_to_the_best_matches():
     store = RecordingStore(Quota(prints=300, start_s=START_S, end_s=START_S + 10 * DAY_S))
     store.serve_checkouts(5 * CHECKOUTS_PER_DAY, INTERVAL_S)
-    assert 150 <= len(store.levels) <= 230  # The pace reaches 0 at 243.
+    assert 150 <= len(store.levels) <= 200
     store.serve_checkouts(5 * CHECKOUTS_PER_DAY, INTERVAL_S)
     assert len(store.levels) == 300
     assert np.mean(np.array(store.levels) >= 2) > 0.75  # A fifth of the customers have these levels.
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the pace falls only once the store is ahead of its schedule")
 def test_preferred_offer_keeps_a_third_of_its_quota_for_the_second_half():
     store = RecordingStore(Quota(prints=300, start_s=START_S, end_s=START_S + 10 * DAY_S))
     store.serve_checkouts(5 * CHECKOUTS_PER_DAY, INTERVAL_S)

@@ -14,7 +14,7 @@ from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_fall_exponent, compute_index
 from fedbandit.learning.store.matching import ranking
 from fedbandit.learning.store.matching.ranking import compute_batch_exposure
-from fedbandit.learning.store.pacing import PacingParameters, compute_pace, estimate_redemptions
+from fedbandit.learning.store.pacing import PacingParameters, compute_pace, compute_print_pace, estimate_redemptions
 from fedbandit.learning.store.parameters import StoreParameters
 from fedbandit.learning.store.state import Table
 from fedbandit.simulation import outcomes
@@ -30,6 +30,7 @@ for _callee in (
     pacing.clip_negative,
     pacing.clip_share,
     compute_pace,
+    compute_print_pace,
     estimate_redemptions,
 ):
     register_callee(_callee)
@@ -149,7 +150,7 @@ def compute_column_pace(table: Table, quotas: PaceArrays, store: int, column: in
     )
     print_count, duration_s = quotas.print_counts[store, capped], quotas.durations_s[store, capped]
     demand = duration_s * quotas.summary[pacing.PRINT_DEMAND, store, capped]
-    pace: float = compute_pace(quotas.print_quotas[store, capped], print_count, demand, time_share, parameters)
+    pace: float = compute_print_pace(quotas.print_quotas[store, capped], print_count, demand, time_share, parameters)
     demand = duration_s * quotas.summary[pacing.REDEMPTION_DEMAND, store, capped]
     return pace * compute_pace(quotas.redemption_quotas[store, capped], use, demand, time_share, parameters)
 

@@ -3,11 +3,17 @@
 The records name an empty marker file by its inode number and change time, which no program can set. Each seal names a
 new marker, and the earlier ones are deleted before the sealed bytes leave the store.
 
+A chmod, a chown or a hard link changes that time too. The marker then still matches if it and its directory have the
+same inode numbers and birth times, and if it is empty. A deletion first extends a marker that has another link.
+
 Invariant: once an increment has left the store, no records from before its seal match a marker, in any directory. Only
 a snapshot of the whole file system or machine brings a marker back.
 """
 
+import ctypes
+import os
 import secrets
+import struct
 from pathlib import Path
 
 import msgspec
@@ -17,12 +23,23 @@ from fedbandit.protocol.errors import StorageError
 from fedbandit.protocol.files import sync_directory
 
 _NAME_PREFIX = "marker-"
+_statx = getattr(ctypes.CDLL(None), "statx", None)
+"""Only Linux has it, and `os.stat` does not return the birth time there."""
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX_RESULT = struct.Struct("=I76xqI164x")
+"""`stx_mask` and `stx_btime`."""
 
 
 class _Marker(msgspec.Struct, frozen=True, array_like=True):
     name: str
     inode: int
     change_time_ns: int
+    origin: tuple[int, int, int] | None = None
+    """Its birth time, and its directory's inode number and birth time. None if one is unknown, or it is not empty."""
+
+    def matches_marker(self, other: "_Marker") -> bool:
+        has_same_origin = self.origin is not None and self.origin == other.origin
+        return self.inode == other.inode and (self.change_time_ns == other.change_time_ns or has_same_origin)
 
 
 class CopyDetector:
@@ -37,7 +54,7 @@ class CopyDetector:
         if marker is None:
             return None
         try:
-            self._marker = marker if self._read_marker(marker.name) == marker else None
+            self._marker = marker if self._read_marker(marker.name).matches_marker(marker) else None
         except OSError:
             self._marker = None
         return self._marker is not None
@@ -66,7 +83,7 @@ class CopyDetector:
         try:
             for path in self._directory.glob(f"{_NAME_PREFIX}*"):
                 if path.name != self._marker.name:
-                    path.unlink()
+                    _delete_marker(path)
             sync_directory(self._directory)
         except OSError as error:
             raise StorageError(f"cannot delete the expired markers in {self._directory}: {error.strerror}") from error
@@ -74,4 +91,25 @@ class CopyDetector:
 
     def _read_marker(self, name: str) -> _Marker:
         status = (self._directory / name).lstat()
-        return _Marker(name, status.st_ino, status.st_ctime_ns)
+        birth_times_ns = _read_birth_time_ns(self._directory / name), _read_birth_time_ns(self._directory)
+        if status.st_size or not all(birth_times_ns):
+            return _Marker(name, status.st_ino, status.st_ctime_ns)
+        origin = birth_times_ns[0], self._directory.stat().st_ino, birth_times_ns[1]
+        return _Marker(name, status.st_ino, status.st_ctime_ns, origin)
+
+
+def _delete_marker(path: Path) -> None:
+    if path.lstat().st_nlink > 1:
+        with path.open("r+b") as file:
+            file.truncate(1)
+            os.fsync(file.fileno())
+    path.unlink()
+
+
+def _read_birth_time_ns(path: Path) -> int:
+    """Return 0 if the operating system or the file system has none."""
+    result = ctypes.create_string_buffer(_STATX_RESULT.size)
+    if _statx is None or _statx(_AT_FDCWD, bytes(path), 0, _STATX_BTIME, result):
+        return 0
+    mask, seconds, nanoseconds = _STATX_RESULT.unpack(result.raw)
+    return seconds * 10**9 + nanoseconds if mask & _STATX_BTIME else 0

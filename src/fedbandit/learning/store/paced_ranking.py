@@ -8,7 +8,14 @@ import numpy as np
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.store import pacing
 from fedbandit.learning.store.matching.ranking import MatchedRanking
-from fedbandit.learning.store.pacing import Quota, Schedule, compute_pace, compute_time_share, estimate_redemptions
+from fedbandit.learning.store.pacing import (
+    Quota,
+    Schedule,
+    compute_pace,
+    compute_print_pace,
+    compute_time_share,
+    estimate_redemptions,
+)
 from fedbandit.learning.store.state import MATURITY, NEW_COUNT, NEW_REDEEMED, SUCCESSES, TRIALS
 
 PACE_TOLERANCE = 0.01
@@ -57,7 +64,7 @@ class PacedRanking(MatchedRanking):
         demands *= np.where(np.isfinite(end_s), schedule.duration_s, np.maximum(now_s - start_s, 0.0))
         use = estimate_redemptions(*reports, *table[_RATE_ROWS][:, columns], parameters)  # type: ignore[call-arg]
         paces = np.ones(len(values))
-        paces[columns] = compute_pace(schedule.prints, print_counts, demands[0], time_shares, parameters)
+        paces[columns] = compute_print_pace(schedule.prints, print_counts, demands[0], time_shares, parameters)
         paces[columns] *= compute_pace(schedule.redemptions, use - earlier_counts, demands[1], time_shares, parameters)
         paces[columns] *= [offer_ids[column] not in blocked_ids for column in columns]
         super().__init__(offer_ids, table, values, factors, paces)
@@ -93,7 +100,7 @@ class PacedRanking(MatchedRanking):
         value = 0.0 if column in self._blocked_columns else offer.value
         time_share = compute_time_share(offer.end_s, offer.duration_s, self._now_s)
         if offer.print_quota < pacing.UNLIMITED:
-            value *= compute_pace(
+            value *= compute_print_pace(
                 offer.print_quota, self._print_counts[column], offer.print_demand, time_share, parameters
             )
         if offer.redemption_quota < pacing.UNLIMITED:

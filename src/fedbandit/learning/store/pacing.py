@@ -48,6 +48,8 @@ class PacingParameters(NamedTuple):
     rate_margin: float = 0.4  # In standard deviations of the number of reports.
     share_margin: float = 2.0  # The same for a low reported share, until the view has fitted the delays.
     posterior_weight: float = 0.25  # Of the posterior's counts in that rate, against 1 for the store's own.
+    max_lead: float = 0.1  # The share of a print quota by which its use may be ahead of the schedule.
+    lead_ramp: float = 0.02  # The last part of that lead, over which the pace falls to 0.
 
 
 PACING = PacingParameters()
@@ -128,6 +130,15 @@ def compute_pace(
     boost, demand_share = parameters.boost * delivery**3, clip_share(demand / (quota + _MIN_SHARE))
     boost = boost + clip_negative(parameters.demand_boost * demand_share * demand_share - boost)
     return root * root + shortfall * boost
+
+
+def compute_print_pace(
+    quota: Number, use: Number, demand: Number, time_share: Number, parameters: PacingParameters
+) -> Number:
+    """No price slows an offer that has no rival, so its lead is limited too. Late redemptions need a lead."""
+    lead = use / (quota + _MIN_SHARE) - (1.0 - time_share)
+    pace: Number = compute_pace(quota, use, demand, time_share, parameters)
+    return pace * clip_share((parameters.max_lead - lead) / parameters.lead_ramp)
 
 
 def estimate_redemptions(
