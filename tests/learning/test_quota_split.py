@@ -5,7 +5,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fedbandit.learning.quotas import compute_granted_percent, split_tranche
+from fedbandit.learning.quotas import apportion_tranche, compute_granted_percent, compute_offsets, compute_quotas
+
+
+def split_tranche(count, weights, seed):
+    offsets = compute_offsets(np.array([seed], np.uint64), np.arange(len(weights), dtype=np.uint64))
+    return compute_quotas(apportion_tranche(count, weights, offsets).scale, weights, offsets)
 
 
 @given(

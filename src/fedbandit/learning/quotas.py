@@ -1,4 +1,4 @@
-"""How a chain-wide cap becomes store quotas. The coordinator and the simulator run the same functions.
+"""How a chain-wide cap becomes store quotas.
 
 A cap is granted in tranches, each of which is split by the stores' public checkout rates. No quota is ever returned.
 
@@ -126,9 +126,3 @@ def apportion_tranche(count: int, weights: FloatArray, offsets: FloatArray) -> A
             weights, offsets = weights[is_open], offsets[is_open]
             low_quotas, high_quotas = low_quotas[is_open], high_quotas[is_open]
     return Apportionment(low, low_sum)
-
-
-def split_tranche(count: int, weights: FloatArray, seed: int) -> IntArray:
-    """Return every store's quota. A store with the weight 0 gets none, and at least one weight is positive."""
-    offsets = compute_offsets(np.array([seed], np.uint64), np.arange(len(weights), dtype=np.uint64))
-    return compute_quotas(apportion_tranche(count, weights, offsets).scale, weights, offsets)

@@ -1,78 +1,113 @@
-"""The quotas of a chain's stores: the coordinator's tranches, and each store's pacing, as arrays."""
+"""The quotas of a chain's stores: the tranches of the product's own planner, and each store's pacing, as arrays."""
+
+import math
 
 import numpy as np
 
-from fedbandit.learning import quotas
+from fedbandit.client.decisions.traffic import Traffic
+from fedbandit.coordinator.caps.planning import plan_grants
+from fedbandit.coordinator.caps.records import ClaimQuotas, GrantRound
+from fedbandit.coordinator.operator_changes.changes import Enrolment
+from fedbandit.coordinator.state.commands import Command, Tick
+from fedbandit.coordinator.state.genesis import create_state
+from fedbandit.coordinator.state.logged_time import to_milliseconds
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.learning.arrays import FloatArray, IntArray
 from fedbandit.learning.store import pacing
-from fedbandit.protocol.clock import DAY_S
+from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S
+from fedbandit.protocol.quotas import HOLDER_ID_BYTES, QuotaCursor
 from fedbandit.simulation.engine import Settings, Step
 from fedbandit.simulation.store_kernels import PaceArrays
 from fedbandit.simulation.workload import Campaign
 
-MIN_REPORTED_CHECKOUT_COUNT = 30
-RATE_STEPS_PER_DOUBLING = 2
-"""As the client reports its checkout rate, which is exponentially weighted over a day."""
+MAX_REPORT_INTERVAL_S, MIN_REPORT_COUNT = HOUR_S, 128
+"""Stores report their rates, and the planner runs, at least so often in the shortest life of an offer."""
+_TOKEN_HASH, _HOLDER_ID = bytes(32), bytes(HOLDER_ID_BYTES)
 
 
 class Grants:
-    """Arrays are by kind of cap, store and offer, for the `offers` that have a cap.
+    """Arrays are by kind of cap, store and offer, for the `offers` that have a cap. Every store claims at the start.
 
     Attributes:
         quotas, shares: As each store last received them. The second is the granted share of the caps.
     """
 
     def __init__(self, campaign: Campaign, settings: Settings, rng: np.random.Generator) -> None:
-        caps, self._window_s = np.array(campaign.caps), settings.outcome_window_s
+        caps = np.array(campaign.caps)
         self.offers = np.flatnonzero(np.isfinite(caps).any(axis=0))
-        self._caps, self._rng = caps[:, self.offers], rng
         self.start_s, self.end_s = np.maximum(campaign.offer_start_s[self.offers], 0), campaign.offer_end_s[self.offers]
-        self._granted = np.where(np.isfinite(self._caps), 0.0, np.inf)[:, None].repeat(campaign.store_count, axis=1)
+        self._granted = np.where(np.isfinite(caps[:, None, self.offers]), 0.0, np.inf).repeat(campaign.store_count, 1)
         self._percents = np.zeros(len(self.offers))
         self.quotas, self.shares = self._granted.copy(), np.zeros(self._granted.shape[1:])
-        self._is_outdated = np.zeros(campaign.store_count, bool)
-        self._checkout_counts, self._weighted_counts, self._weighted_days = np.zeros((3, campaign.store_count))
+        self._is_outdated, self._has_connected = (
+            np.zeros(campaign.store_count, bool),
+            np.ones(campaign.store_count, bool),
+        )
+        self._checkout_counts = np.zeros(campaign.store_count, np.int64)
+        self._traffic = {str(index): Traffic() for index in range(campaign.store_count)}
+        lives_s = (self.end_s - self.start_s)[self.end_s > self.start_s]
+        self._interval_s, self._due_s = float(lives_s.min(initial=np.inf)) / MIN_REPORT_COUNT, -math.inf
+        suffix, window_s = rng.integers(2**63), min(settings.outcome_window_s, MAX_OUTCOME_WINDOW_S)
+        offers = [
+            Offer(
+                f"{index}-{suffix}",  # It seeds the rounding of the quotas.
+                start_s=start_s,
+                end_s=end_s if start_s < end_s < math.inf else None,
+                outcome_window_s=window_s,
+                is_paused=end_s <= start_s,
+                print_cap=None if print_cap == math.inf else int(print_cap),
+                redemption_cap=None if redemption_cap == math.inf else int(redemption_cap),
+            )
+            for index, (start_s, end_s, print_cap, redemption_cap) in enumerate(
+                np.column_stack([self.start_s, self.end_s, *caps[:, self.offers]]).tolist()
+            )
+        ]
+        enrolments = [Enrolment(store_id, "all", _TOKEN_HASH, 1) for store_id in self._traffic]
+        self._machine = CoordinatorMachine(
+            create_state(
+                time_s=0.0,
+                admin_token_hash=_TOKEN_HASH,
+                upload_interval_s=0.0,
+                catalogue=Catalogue(tuple(offers)),
+                enrolments=enrolments,
+            )
+        )
 
     def advance_time(self, step: Step) -> None:
         """Grant the tranches that are due, and deliver them. Call it before the step's first decision."""
-        settled_share = float(np.mean(self._weighted_days >= -np.expm1(-1)))
-        is_due = (self.start_s - quotas.LEAD_TIME_S <= step.start_s) & (step.start_s < self.end_s)
-        for index in np.flatnonzero(is_due & (self._percents < 100)).tolist():
-            progress = (step.start_s - self.start_s[index]) / (self.end_s[index] - self.start_s[index])
-            percent = quotas.compute_granted_percent(
-                progress, has_end=True, connected_share=1.0, settled_share=settled_share
-            )
-            if percent > self._percents[index]:
-                self._grant_tranche(index, percent)
+        self._has_connected |= step.online
+        if step.start_s >= self._due_s and ((self._percents < 100) & (step.start_s < self.end_s)).any():
+            self._due_s = step.start_s + min(self._interval_s, MAX_REPORT_INTERVAL_S)
+            self._report_rates(step.start_s)
+            while commands := list(filter(None, plan_grants(self._machine.state))):
+                self._machine.apply_commands(0, commands)
+                self._add_round(*commands)
         stores = np.flatnonzero(self._is_outdated & step.online)
         self.quotas[:, stores], self.shares[stores] = self._granted[:, stores], self._percents / 100
         self._is_outdated[stores] = False
         self._checkout_counts += step.decision_count
-        days = (step.end_s - step.start_s) / DAY_S * (self._checkout_counts > 0)
-        self._weighted_counts = self._weighted_counts * np.exp(-days) + step.decision_count
-        self._weighted_days = self._weighted_days * np.exp(-days) - np.expm1(-days)
 
-    def _grant_tranche(self, index: int, percent: int) -> None:
-        is_known, weights = self._checkout_counts >= MIN_REPORTED_CHECKOUT_COUNT, np.ones(len(self._checkout_counts))
-        if is_known.any():
-            steps = RATE_STEPS_PER_DOUBLING * np.log2(
-                1 + self._weighted_counts[is_known] / self._weighted_days[is_known]
-            )
-            weights[is_known] = np.exp2(np.rint(steps) / RATE_STEPS_PER_DOUBLING)
-            weights[~is_known] = np.quantile(weights[is_known], 0.25)
-        min_quota = quotas.compute_min_quota(
-            has_print_cap=bool(np.isfinite(self._caps[0, index])),
-            window_s=self._window_s,
-            life_s=self.end_s[index] - self.start_s[index],
-            checkouts_per_day=weights.mean() if is_known.any() else np.inf,
-        )
-        ranks = quotas.compute_ranks(self.offers[[index]].astype(np.uint64), np.arange(len(weights), dtype=np.uint64))
-        weights *= ranks <= quotas.find_max_rank(ranks, self._caps[1, index], min_quota)
-        seed, self._percents[index], self._is_outdated[:] = int(self._rng.integers(2**63)), percent, True
-        for kind in np.flatnonzero(np.isfinite(self._caps[:, index])):
-            granted = self._granted[kind, :, index]
-            if count := int(np.ceil(np.floor(self._caps[kind, index]) * percent / 100) - granted.sum()):
-                granted += quotas.split_tranche(count, weights, seed)
+    def _report_rates(self, now_s: float) -> None:
+        claims: list[Command] = []
+        store_ids, rows = [], zip(self._checkout_counts.tolist(), self._has_connected.tolist(), strict=True)
+        for (store_id, traffic), (checkout_count, has_connected) in zip(self._traffic.items(), rows, strict=True):
+            traffic.checkout_count = checkout_count
+            traffic.update_rate(now_s)
+            if has_connected:
+                store_ids.append(store_id)
+                claims.append(ClaimQuotas(store_id, _TOKEN_HASH, traffic.describe_holder(_HOLDER_ID), QuotaCursor()))
+        self._machine.apply_commands(0, [Tick("replica", 1, to_milliseconds(now_s), tuple(store_ids)), *claims])
+        self._has_connected[:] = False
+
+    def _add_round(self, command: Command) -> None:
+        assert isinstance(command, GrantRound), "nothing is reclaimed from stores that have all claimed"
+        for row in command.round.rows:
+            stores, index = command.round.list_stores(row), row["offer_number"]
+            self._granted[:, stores, index] += command.round.compute_tranche_quotas(row, stores)
+            self._percents[index] = row["percent"]
+        self._is_outdated[:] = True
 
 
 class PopulationQuotas:
