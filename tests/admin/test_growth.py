@@ -8,6 +8,8 @@ import time
 
 import pytest
 
+from fedbandit.admin.deployment_directory import DeploymentDirectory
+from fedbandit.admin.gateways import write_gateway
 from fedbandit.admin.health import probe_replicas
 from fedbandit.server.deployment import find_free_ports
 from fedbandit.server.local_cluster import ClusterError
@@ -220,3 +222,28 @@ def test_grown_cluster_is_not_cancelled_while_its_replicas_wait_or_the_first_is_
         cluster.wait_until_ready([0])
         assert "has grown" in cancel_growth(exit_code=1)
         assert (directory / "replica-3/replica.toml").exists()
+
+
+def test_growth_completes_with_another_data_directory_and_a_corrected_address(tmp_path):
+    chain = Chain(tmp_path / "chain", 1)
+    path = chain.cluster.config_paths[0]
+    path.write_text(path.read_text().replace('data_directory = "data"', 'data_directory = "log"'))
+    path.with_name("data").rename(path.with_name("log"))
+    with chain.cluster:
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        add_replicas(chain)
+        assert "`data` directory" in chain.run_command("replicas", "replace", "replica-3", "--port", find_free_ports(3))
+        chain.reload_replica_list()
+        arguments = (backup_path, chain.cluster.config_paths[1], "--changes", chain.directory / "changes.sqlite")
+        assert "replica-1 is running" in chain.run_command("backup", "restore", *arguments, exit_code=1)
+        for index in (1, 2):
+            chain.cluster.start_replica(index)
+        chain.run_command("status", "--wait", 120)
+
+
+def test_moved_replica_keeps_the_chosen_port_for_gateways(tmp_path):
+    chain = Chain(tmp_path / "chain", 3, hosts=("127.0.0.1", "127.0.0.2", "127.0.0.3"))
+    write_gateway(DeploymentDirectory(chain.deployment.admin_config_path), "west", "127.0.0.9", 8450, 30_000)
+    chain.run_command("replicas", "replace", "replica-2", "--host", "127.0.0.4")
+    chain.reload_replica_list()
+    assert [config.gateway_port for config in chain.cluster.configs] == [30_000] * 3

@@ -2,39 +2,51 @@
 
 import shutil
 
+import click
 import pytest
+from msgspec.structs import replace
 
-from fedbandit.admin.health import probe_replicas
+from fedbandit.admin.health import ReplicaReport, probe_replicas
+from fedbandit.cli.commands import status
+from fedbandit.server.local_cluster import ClusterError
 from tests.admin.harness import run_chain
 from tests.admin.test_growth import add_replicas
+from tests.admin.test_health import STATUS
+from tests.waiting import wait_until
 
-pytestmark = pytest.mark.slow
 
-
-@pytest.fixture(scope="module")
-def chain(tmp_path_factory):
-    image_directory = tmp_path_factory.mktemp("image") / "replica-1"
-    with run_chain(tmp_path_factory.mktemp("rollback") / "chain") as chain:
+@pytest.mark.slow
+def test_replica_does_not_serve_until_it_lists_the_others(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
         cluster, directory = chain.cluster, chain.directory / "replica-1"
         cluster.pause_replica(0)
-        shutil.copytree(directory, image_directory)
+        shutil.copytree(directory, tmp_path / "image")
         cluster.resume_replica(0)
         add_replicas(chain)
         for index in (1, 2):
             cluster.start_replica(index)
         chain.run_command("status", "--wait", 120)
+        chain.run_command("offers", "pause", "bread")
         cluster.kill_replica(0)
+        grown_text = cluster.config_paths[0].read_text()
         shutil.rmtree(directory)
-        shutil.move(image_directory, directory)
+        shutil.move(tmp_path / "image", directory)
         cluster.start_replica(0)
-        cluster.wait_until_ready()
-        yield chain
+        wait_until(lambda: "is from before the growth" in (directory / "serve.log").read_text())
+        cluster.kill_replica(0)
+        cluster.start_replica(0)
+        with pytest.raises(ClusterError, match="is from before the growth"):
+            cluster.wait_until_ready([0])
+        assert not probe_replicas(chain.admin)[0].is_available
+
+        cluster.kill_replica(0)
+        cluster.config_paths[0].write_text(grown_text)
+        cluster.start_replica(0)
+        chain.run_command("status", "--wait", 120)
+        assert chain.admin.get_catalogue().offers[1].is_paused
 
 
-def test_status_fails_and_names_the_replica(chain):
-    assert "replica-1 serves alone" in chain.run_command("status", exit_code=1)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a single replica has no control port on which the others reach it")
-def test_replica_does_not_serve(chain):
-    assert not probe_replicas(chain.admin)[0].is_available
+def test_status_names_a_replica_that_the_others_cannot_reach():
+    statuses = replace(STATUS, replica_count=1), replace(STATUS, name="replica-2", replica_count=3)
+    with pytest.raises(click.ClickException, match="replica-1 serves alone"):
+        status._check_single_log([ReplicaReport("", True, each) for each in statuses])

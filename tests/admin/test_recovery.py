@@ -357,3 +357,45 @@ def test_recovery_uses_the_log_up_to_an_entry_that_cannot_be_replayed(
         output = restore_after_loss(chain, backup_path, ["settings.*"])
         assert re.search(rf"positions \d+ to \d+ of this replica's log are not used: .*{re.escape(cause)}", output)
         assert [record.token_hash is None for record in chain.admin.get_stores()] == [False, False, True]
+
+
+@pytest.mark.parametrize("role", ["editor", "admin"])
+def test_restore_repeats_what_a_user_has_changed_in_the_deployment_directory(tmp_path, monkeypatch, role):
+    with run_chain(tmp_path / "chain") as chain:
+        chain.run_command("users", "add", "maria", "--role", role, "--output", user_path := tmp_path / "maria.toml")
+        chain.run_command("backup", "create", backup_path := tmp_path / "chain.backup")
+        monkeypatch.chdir(chain.directory)
+        chain.run_command("offers", "pause", "bread", "--config", user_path)
+        chain.cluster.kill_replica(0)
+        shutil.rmtree(chain.directory / "replica-1/data")
+        (chain.directory / "replica-1/settings.backup").unlink()
+        assert "1 repeated operator changes" in restore_backup(chain, backup_path)
+        chain.cluster.start_replica(0)
+        chain.cluster.wait_until_ready()
+        assert chain.admin.get_catalogue().offers[1].is_paused
+        assert [entry.action for entry in chain.admin.get_changes(user="maria")] == ["update_offers"]
+
+
+def test_status_names_a_rollback_and_the_changes_that_it_has_lost(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        cluster, directory = chain.cluster, chain.directory / "replica-1"
+        cluster.stop_replica(0)
+        shutil.copytree(directory, tmp_path / "image")
+        cluster.start_replica(0)
+        cluster.wait_until_ready()
+        chain.run_command("offers", "pause", "bread")
+        assert "force-start" not in chain.run_command("status", "--wait", 120)
+        cluster.stop_replica(0)
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / "image", directory)
+        cluster.start_replica(0)
+        assert "the log was rolled back" in chain.run_command("status", "--wait", 120)
+        for value in (2, 3):
+            chain.run_command("offers", "revalue", "apple", value)
+        assert "lacks 1 confirmed changes, such as update_offers" in chain.run_command("status")
+        cluster.stop_replica(0)
+        arguments = (cluster.config_paths[0], "--changes", chain.directory / "changes.sqlite")
+        assert "had two histories" in chain.run_command("replicas", "force-start", *arguments)
+        cluster.start_replica(0)
+        assert "force-start" not in chain.run_command("status", "--wait", 120)
+        assert [(each.value, each.is_paused) for each in chain.admin.get_catalogue().offers] == [(3, False), (1, True)]

@@ -5,6 +5,7 @@ from typing import get_args
 
 import pytest
 
+from fedbandit.coordinator.audit.trail import MAX_ENTRY_COUNT, PROTECTED_DAY_COUNT
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.change_api import build_change_reply
 from fedbandit.coordinator.restore.change_record import ChangeRecord
@@ -59,6 +60,20 @@ def test_removal_under_another_spelling_names_the_active_user(coordinator, remov
     with pytest.raises(InputError, match=f"{active_name!r} is active"):
         submit_change(coordinator, changes.RemoveUser(removed_name))
     assert submit_change(coordinator, changes.RemoveUser(active_name)).retired_count == 1
+
+
+def test_editor_cannot_evict_the_recent_audit_trail(coordinator):
+    state, revaluation = coordinator.state, changes.UpdateOffers(("tea",), value=2.0)
+    submit_change(coordinator, revaluation, "eda")
+    state.audit_trail += (state.audit_trail[-1],) * (MAX_ENTRY_COUNT - len(state.audit_trail))
+    assert submit_change(coordinator, PAUSE, "eda").updated_count == 1
+    for change in (revaluation, PAUSE):
+        with pytest.raises(InputError, match="audit trail is full"):
+            submit_change(coordinator, change, "eda")
+    add_user(coordinator, "edgar", "editor")
+    assert submit_change(coordinator, revaluation, "edgar") and submit_change(coordinator, revaluation, "ada")
+    coordinator.advance_time(PROTECTED_DAY_COUNT * 86_400)
+    assert submit_change(coordinator, revaluation, "eda")
 
 
 def test_change_that_is_logged_after_the_removal_of_its_user_has_no_effect(coordinator):

@@ -373,3 +373,13 @@ def test_two_of_three_replicas_that_are_no_fenced_pair_wait_for_the_third_or_a_f
     assert "Start or reconnect a. If they are lost for good, force a start" in choose_members(*reports).reason
     third_report = create_report("a", 9, voters=voters, previous_voters=voters)
     assert isinstance(choose_members(*reports, third_report), StartMembers)
+
+
+def test_three_voters_restart_while_a_growth_to_five_has_promoted_nobody():
+    def create_reports(**fields):
+        return [create_report(name, 5, "abcde", "abc", **(fields if name == "c" else {})) for name in "abc"]
+
+    assert isinstance(choose_members(*create_reports()), StartMembers)
+    assert isinstance(choose_members(*create_reports(), create_report("d", None, "abcde")), StartMembers)
+    assert isinstance(choose_members(*create_reports(latest_voters="abcd")), Wait)
+    assert isinstance(choose_members(*create_reports()[:2], create_report("d", 5, "abcde", "abc")), Wait)

@@ -15,7 +15,7 @@ MAX_LISTED_CHANGE_COUNT = 5
 
 def describe_lost_changes(session: AdminSession) -> str | None:
     """Call it after `record_settings`. The records are read first, so a concurrent command causes no warning."""
-    if session.client.config.user is not None:
+    if not session.is_recording:
         return None
     try:
         last_position = session.changes.find_last_position()

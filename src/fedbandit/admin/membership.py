@@ -10,12 +10,13 @@ from msgspec.structs import replace
 from fedbandit.admin.authority import Authority
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory, lock_directory
-from fedbandit.admin.gateways import assign_gateway_ports, update_replica_addresses
+from fedbandit.admin.gateways import GATEWAY_PORT_OFFSET, assign_gateway_ports, update_replica_addresses
 from fedbandit.admin.health import ReplicaReport, probe_replicas
 from fedbandit.admin.session import AdminSession
 from fedbandit.client.agent.api import is_loopback_host
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.files import create_directory_durably, sync_directory, write_atomically
+from fedbandit.protocol.refusals import RefusedError
 from fedbandit.replication.configuration import ALL_INTERFACES, Member, choose_listen_address
 from fedbandit.replication.data_directory import DataDirectory
 from fedbandit.replication.growth import prepare_founder
@@ -56,7 +57,10 @@ def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int
                     "in its replica.toml, run `fedbandit certificates renew`, and restart it"
                 )
             member_port = _choose_port(configs, host, port, template.port)
-            configs[path] = _relocate_config(template, path.parent.name, host, member_port)
+            config = _relocate_config(template, path.parent.name, host, member_port)
+            if old_count == 1:  # A founder's log is copied to its host together with its other files.
+                config = replace(config, replication=replace(config.replication, data_directory="data"))
+            configs[path] = config
         if existing.keys() == configs.keys():  # All may be running, so their addresses and settings stay.
             if any(existing[path].url != configs[path].url for path in new_paths):
                 raise size_error
@@ -64,7 +68,7 @@ def add_replicas(directory: DeploymentDirectory, hosts: Sequence[str], port: int
         joined = _join_members(configs)
         for path in new_paths if is_single else ():
             prepare_founder(DataDirectory(path.parent / "data"), template.replication.cluster_id)
-        _write_configs(directory, joined, new_paths)
+        _write_configs(directory, joined, new_paths, _get_link_port(template))
     return new_paths
 
 
@@ -91,12 +95,16 @@ def cancel_growth(directory: DeploymentDirectory, session: AdminSession) -> Path
     return path
 
 
+def _has_single_log(report: ReplicaReport) -> bool:
+    return WAITING_TEXT in (report.error or "") if report.status is None else report.status.replica_count == 1
+
+
 def _check_single_log(name: str, reports: Sequence[ReplicaReport], recorded_count: int) -> None:
     """A missing answer is no evidence. Nor is that of an old image of the first replica, so `recorded_count` counts."""
     first, *added = reports
     if (count := max([recorded_count, *(each.status.replica_count for each in reports if each.status)])) > 1:
         raise InputError(f"the cluster has grown already: {count} replicas have served from the replicated log")
-    if first.status is None and WAITING_TEXT not in (first.error or ""):
+    if not _has_single_log(first):
         raise InputError(
             f"the cluster may have grown, because {name} does not confirm that it still has the only log "
             f"({first.error}); start it if it is down, and see `fedbandit status`"
@@ -112,10 +120,25 @@ def _repeats_first_growth(configs: Sequence[ReplicaConfig], hosts: Sequence[str]
     return configs[0].host not in hosts if port is None else configs[1].port == port
 
 
-def replace_replica(directory: DeploymentDirectory, name: str, host: str | None, port: int | None) -> Path:
-    """Prepare the replica's directory without data, so that it joins as a new member. Return its configuration path."""
+def replace_replica(
+    directory: DeploymentDirectory, session: AdminSession, name: str, host: str | None, port: int | None
+) -> tuple[Path, bool]:
+    """Prepare the replica's directory without data, so that it joins as a new member.
+
+    Return its configuration path, and whether it founds the log instead, because the first replica waits to grow.
+    """
     with lock_directory(directory.path):
-        return _replace_replica(directory, name, host, port)
+        path = _replace_replica(directory, name, host, port)
+        (first_path, first), *_ = directory.read_replica_configs().items()
+        if path == first_path or session.changes.read_replica_count() > 1:
+            return path, False
+        try:
+            (report,) = probe_replicas(AdminClient(replace(session.client.config, replica_urls=(first.url,))))
+        except RefusedError:
+            return path, False
+        if is_founder := _has_single_log(report):
+            prepare_founder(DataDirectory(path.parent / "data"), first.replication.cluster_id)
+        return path, is_founder
 
 
 def _replace_replica(directory: DeploymentDirectory, name: str, host: str | None, port: int | None) -> Path:
@@ -137,7 +160,7 @@ def _replace_replica(directory: DeploymentDirectory, name: str, host: str | None
         data_directory = DataDirectory(data_path)
         with data_directory.lock():
             data_directory.archive_log()
-    _write_configs(directory, joined, [path])
+    _write_configs(directory, joined, [path], _get_link_port(old))
     return path
 
 
@@ -187,10 +210,17 @@ def _join_members(configs: Configs) -> Configs:
         raise InputError(f"invalid replica addresses: {error}") from error
 
 
-def _write_configs(directory: DeploymentDirectory, configs: Configs, new_paths: Sequence[Path]) -> None:
+def _get_link_port(config: ReplicaConfig) -> int | None:
+    """Return the `gateway_port` that the operator has chosen, for which the firewalls are set up."""
+    return None if config.gateway_port == config.port + GATEWAY_PORT_OFFSET else config.gateway_port
+
+
+def _write_configs(
+    directory: DeploymentDirectory, configs: Configs, new_paths: Sequence[Path], link_port: int | None
+) -> None:
     authority = Authority(directory)
     if any(config.gateway_port for config in configs.values()):
-        configs = dict(zip(configs, assign_gateway_ports(list(configs.values())), strict=True))
+        configs = dict(zip(configs, assign_gateway_ports(list(configs.values()), link_port), strict=True))
     for path, config in configs.items():
         create_directory_durably(path.parent)
         write_atomically(path, msgspec.toml.encode(config))

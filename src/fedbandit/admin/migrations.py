@@ -35,7 +35,12 @@ CHANGES_SCHEMA = Schema(
             "CREATE TABLE settings (epoch INTEGER PRIMARY KEY, position, change_epoch, change_number, content)",
         ),
     ),
-    ("checksums (command_id TEXT PRIMARY KEY, checksum)", "forked_settings (content)", "cluster (replica_count)"),
+    (
+        "checksums (command_id TEXT PRIMARY KEY, checksum)",
+        "authors (command_id TEXT PRIMARY KEY, user)",
+        "forked_settings (content)",
+        "cluster (replica_count)",
+    ),
 )
 
 

@@ -136,11 +136,13 @@ class ChangeRecords(_RecordFile):
 
     schema = CHANGES_SCHEMA
 
-    def add_change(self, command_id: str, position: ChangePosition, change: Change) -> None:
+    def add_change(self, command_id: str, position: ChangePosition, change: Change, user: str | None = None) -> None:
         """Record a change that is about to be requested, with the earliest position that it can get."""
         row = (position.epoch, position.number - 1, msgspec.json.encode(change), command_id)
         with self._open_transaction() as connection:
             connection.execute("INSERT INTO changes VALUES (?, ?, ?, ?, NULL, 0)", row)
+            if user is not None:
+                connection.execute("INSERT INTO authors VALUES (?, ?)", [command_id, user])
             _write_checksum(connection, command_id)
 
     def confirm_change(self, command_id: str, receipt: ChangeReceipt | None) -> None:
@@ -149,14 +151,14 @@ class ChangeRecords(_RecordFile):
 
     def remove_change(self, command_id: str) -> None:
         with self._open_transaction() as connection:
-            connection.execute("DELETE FROM changes WHERE command_id = ?", [command_id])
-            connection.execute("DELETE FROM checksums WHERE command_id = ?", [command_id])
+            for table in ("changes", "checksums", "authors"):
+                connection.execute(f"DELETE FROM {table} WHERE command_id = ?", [command_id])
 
     def list_changes(self, warnings: list[str] | None = None) -> list[ChangeRecord]:
         """Omit the records that fail their checksums, and describe them in `warnings`."""
         with self._open_transaction() as connection:
             connection.execute("BEGIN")
-            checksums = dict(connection.execute("SELECT * FROM checksums"))
+            checksums, users = (dict(connection.execute(f"SELECT * FROM {each}")) for each in ("checksums", "authors"))
             rows = connection.execute("SELECT * FROM changes ORDER BY rowid").fetchall()
             lost_ids = checksums.keys() - {row[3] for row in rows}
             records, problems = [], [f"the record of command {each!r} is missing" for each in sorted(lost_ids)]
@@ -167,7 +169,14 @@ class ChangeRecords(_RecordFile):
                     continue
                 change = msgspec.json.decode(encoded, type=Change)
                 records.append(
-                    ChangeRecord(command_id, ChangePosition(epoch, count + 1), time_ms, bool(is_confirmed), change)
+                    ChangeRecord(
+                        command_id,
+                        ChangePosition(epoch, count + 1),
+                        time_ms,
+                        bool(is_confirmed),
+                        change,
+                        users.get(command_id),
+                    )
                 )
         if warnings is not None:
             warnings += (f"{self.path} is damaged: {each}; check the settings" for each in problems)

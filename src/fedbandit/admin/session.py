@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import secrets
 from collections import Counter
 from collections.abc import Callable
@@ -11,13 +12,13 @@ from msgspec.structs import replace
 
 from fedbandit.admin.change_parts import split_change
 from fedbandit.admin.client import AdminClient
-from fedbandit.admin.enrolment import STORES_DIRECTORY_NAME, AdminConfig
+from fedbandit.admin.enrolment import ADMIN_FILE_NAME, STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.admin.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.admin.schema import ChainStatus
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
 from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.errors import FedbanditError, InputError
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError, InputError
 from fedbandit.protocol.refusals import RefusalCode, RefusedError
 
 logger = logging.getLogger(__name__)
@@ -25,16 +26,33 @@ logger = logging.getLogger(__name__)
 MAX_ATTEMPT_COUNT = 100
 
 
+def _find_records(user_path: Path, user_config: AdminConfig) -> Path | None:
+    """Return the chain's changes.sqlite, if the user's file or the command is in its deployment directory."""
+    for directory in (user_path.absolute().parent, user_path.absolute().parent.parent, Path()):
+        path = directory / CHANGES_FILE_NAME
+        with contextlib.suppress(ConfigurationError):
+            config = load_toml(directory / ADMIN_FILE_NAME, AdminConfig)
+            is_same_chain = config.user is None and not set(config.replica_urls).isdisjoint(user_config.replica_urls)
+            if is_same_chain and os.access(path, os.W_OK) and os.access(directory, os.W_OK):
+                return path
+    return None
+
+
 class AdminSession:
     def __init__(self, config_path: Path, credentials: AdminConfig | None = None) -> None:
         """The token and the user of `credentials` replace those in `config_path`."""
         config = load_toml(config_path, AdminConfig)
+        records_path = (
+            config_path.with_name(CHANGES_FILE_NAME) if config.user is None else _find_records(config_path, config)
+        )
         if credentials is not None:
             config = replace(config, token=credentials.token, user=credentials.user)
         self.config_path = config_path
         self.client = AdminClient(config)
         self.tokens = TokenRecords(config_path.with_name(TOKENS_FILE_NAME))
-        self.changes = ChangeRecords(config_path.with_name(CHANGES_FILE_NAME))
+        self.changes = ChangeRecords(records_path or config_path.with_name(CHANGES_FILE_NAME))
+        self.is_recording = records_path is not None
+        """A restore reads only the deployment's records, so a user keeps none elsewhere."""
         self.stores_directory = config_path.parent / STORES_DIRECTORY_NAME
         self.is_confirmed = False
         """Whether the operator accepts the consequences that need confirmation."""
@@ -95,12 +113,13 @@ class AdminSession:
     def _submit_change(self, change: Change, base_position: ChangePosition, *, is_retry: bool) -> ChangeReply:
         """Record `change` for a later restore, apply it, and record the cluster's confirmation."""
         command_id = secrets.token_hex(16)
-        if self.client.config.user is not None:  # A restore reads only the deployment's records.
+        if not self.is_recording:
             reply = self.client.submit_command(command_id, change, base_position, is_retry, self.is_confirmed)
             if not reply.is_mirrored:
                 logger.warning("the change is in effect, but a restore can lose it: most settings.backup lack it")
             return reply
-        self.changes.add_change(command_id, ChangePosition(base_position.epoch, base_position.number + 1), change)
+        position = ChangePosition(base_position.epoch, base_position.number + 1)
+        self.changes.add_change(command_id, position, change, self.client.config.user)
         try:
             reply = self.client.submit_command(command_id, change, base_position, is_retry, self.is_confirmed)
         except RefusedError:
@@ -116,7 +135,7 @@ class AdminSession:
 
     def record_replica_count(self, replica_count: int) -> None:
         """Call it while all replicas serve. A failure fails no command."""
-        if self.client.config.user is None:
+        if self.is_recording:
             with contextlib.suppress(FedbanditError, OSError):
                 self.changes.record_replica_count(replica_count)
 
@@ -125,7 +144,7 @@ class AdminSession:
 
         A failure, as in a read-only directory, fails no command, because each replica keeps a copy too.
         """
-        if self.client.config.user is not None:
+        if not self.is_recording:
             return
         with contextlib.suppress(FedbanditError, OSError):
             if position is None or not self.changes.has_settings(*position):

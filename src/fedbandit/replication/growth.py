@@ -11,10 +11,12 @@ import logging
 from collections.abc import Awaitable, Callable
 from contextlib import closing
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
-from fedbandit.protocol.errors import FedbanditError, StorageError
+from fedbandit.protocol.errors import ConfigurationError, FedbanditError, StorageError
+from fedbandit.protocol.files import write_atomically
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
 from fedbandit.replication.etcd.versions import read_etcd_version
@@ -22,13 +24,14 @@ from fedbandit.replication.log import LogUnavailableError, read_until
 from fedbandit.replication.sqlite_log import open_sqlite_log
 from fedbandit.replication.state_machine import encode_continuation
 from fedbandit.replication.supervisor.control import ControlTransport
-from fedbandit.replication.supervisor.messages import GetReport, Report
+from fedbandit.replication.supervisor.messages import GetReport, Report, Request
 
 logger = logging.getLogger(__name__)
 
 LOG_EPOCH = 1
 """Of the replicated log. The state keeps its own epoch, so that no store sees a restore."""
 POLL_INTERVAL_S = 0.5
+SUPERSEDED_FILE_NAME = "superseded"
 
 LoadWitness = Callable[[], Awaitable[tuple[int, int] | None]]
 """Returns an epoch and a position that the replica has applied, from a file outside its data directory."""
@@ -62,6 +65,37 @@ async def watch_members(
     """Run beside an embedded log. Raises `RestartRequiredError`."""
     await wait_for_founders(configuration, load_members)
     raise RestartRequiredError
+
+
+def check_not_superseded(directory: DataDirectory) -> None:
+    if (directory.sqlite_directory / SUPERSEDED_FILE_NAME).exists():
+        raise StorageError(
+            f"data_directory {directory.path} is from before the growth, and the other replicas serve a later log; "
+            "copy the replica.toml that lists all of them to this host, and start it again"
+        )
+
+
+async def answer_peers(configuration: ReplicationConfiguration, directory: DataDirectory) -> None:
+    """Run beside an embedded log. Raise `StorageError` once a replica of the grown cluster has called.
+
+    An image of the machine from before the growth knows no other member, so it can only be told.
+    """
+    is_superseded = asyncio.Event()
+
+    async def refuse_request(epoch: int, request: Request) -> NoReturn:
+        if isinstance(request, GetReport) and request.is_serving:
+            is_superseded.set()
+        raise LogUnavailableError("it serves alone until it can grow, and its log says why; do not force a start")
+
+    try:
+        server = await ControlTransport(configuration).listen(refuse_request, lambda epoch, proposal: None)
+    except ConfigurationError as error:
+        logger.warning("%s; a growth needs that", error)
+        return
+    with closing(server):
+        await is_superseded.wait()
+    write_atomically(directory.sqlite_directory / SUPERSEDED_FILE_NAME, b"")
+    check_not_superseded(directory)
 
 
 async def wait_for_founders(

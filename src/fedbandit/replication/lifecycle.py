@@ -65,10 +65,12 @@ async def open_log(
                     f"data_directory {directory.path} holds a replicated log, and members lists only this replica; "
                     "put back the replica.toml that lists all"
                 )
+            growth.check_not_superseded(directory)
             async with open_sqlite_log(directory.sqlite_directory) as embedded_log, AsyncExitStack() as stack:
                 if load_members:
                     tasks = await stack.enter_async_context(asyncio.TaskGroup())
                     stack.callback(tasks.create_task(growth.watch_members(configuration, load_members)).cancel)
+                    stack.callback(tasks.create_task(growth.answer_peers(configuration, directory)).cancel)
                 yield embedded_log
         else:
             if directory.sqlite_directory.exists():

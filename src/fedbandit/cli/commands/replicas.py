@@ -39,8 +39,10 @@ def command() -> None:
 @deployment_session_option
 def replace_replica(name: str, host: str | None, port: int | None, session: AdminSession) -> None:
     """Prepare the directory of the lost replica NAME for a new machine or disk: new keys and no data."""
-    path = membership.replace_replica(DeploymentDirectory(session.config_path), name, host, port)
+    path, is_founder = membership.replace_replica(DeploymentDirectory(session.config_path), session, name, host, port)
     steps = [f"Copy {path.parent} to its host and start it. It copies the log from the others."]
+    if is_founder:
+        steps = [f"Copy {path.parent} to its host, with its `data` directory, and start it. The growth then goes on."]
     _print_steps(steps if host is None and port is None else [_COPY_ADVICE, *steps, *_list_address_steps(session)])
 
 

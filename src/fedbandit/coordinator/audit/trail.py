@@ -12,6 +12,8 @@ import msgspec
 from msgspec.structs import replace
 
 MAX_ENTRY_COUNT = 25_000
+PROTECTED_DAY_COUNT = 180
+"""An editor with many entries cannot evict a younger one."""
 MAX_HEAD_BYTES = 512
 MAX_OVERFLOW_BYTES = 16 * 1024 * 1024
 

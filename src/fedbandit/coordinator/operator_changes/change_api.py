@@ -4,6 +4,7 @@ import itertools
 
 import msgspec
 
+from fedbandit.coordinator.audit.trail import MAX_ENTRY_COUNT, PROTECTED_DAY_COUNT
 from fedbandit.coordinator.caps.suspension import check_confirmation
 from fedbandit.coordinator.caps.transitions import check_new_period, check_suspended_caps
 from fedbandit.coordinator.operator_changes import changes
@@ -12,10 +13,11 @@ from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.serving.witnesses import describe_rollback
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.coordinator.users.access import check_permission, find_principal, get_change_permission
+from fedbandit.coordinator.users.access import Permission, check_permission, find_principal, get_change_permission
 from fedbandit.coordinator.users.user_changes import check_user_change
 from fedbandit.protocol import limits
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MAX_OUTCOME_WINDOW_S, MIN_OFFER_VALUE, MIN_PERIOD_LIMIT
@@ -38,6 +40,7 @@ def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
     if has_conflict(state, command):
         raise RefusedError(_CONFLICT)
     check_new_change(state, command.change)
+    _check_trail_retention(state, command)
 
 
 def check_new_change(state: CoordinatorState, change: changes.Change) -> None:
@@ -105,6 +108,24 @@ def check_store_count(store_count: int) -> None:
 
 def check_tag_count(tag_count: int) -> None:
     _check_count("tags of all stores", tag_count, limits.MAX_CHAIN_TAG_COUNT)
+
+
+def _check_trail_retention(state: CoordinatorState, command: ApplyChange) -> None:
+    """An editor must not evict the recent audit trail with changes. Few recalls can have an effect, so those pass."""
+    trail, author = state.audit_trail, find_principal(state, command.token_hash)
+    if len(trail) < MAX_ENTRY_COUNT or state.time_ms - trail[0].time_ms >= PROTECTED_DAY_COUNT * DAY_S * 1000:
+        return
+    if author is None or author.has_permission(Permission.ADMINISTER):
+        return
+    if changes.is_recall(command.change):
+        summary = plan_change(state, command.change).summary
+        if summary.updated_count or summary.retired_count:
+            return
+    if (count := sum(entry.user == author.name for entry in trail)) > MAX_ENTRY_COUNT // 25:
+        raise InputError(
+            f"the audit trail is full with the changes of under {PROTECTED_DAY_COUNT} days, and {count:,} of them are "
+            f"by {author.name!r}; until older ones expire, this user can only pause or retire active offers"
+        )
 
 
 def _check_cluster_version(state: CoordinatorState, change: changes.Change) -> None:

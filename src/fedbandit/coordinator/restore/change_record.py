@@ -13,6 +13,8 @@ class ChangeRecord(NamedTuple):
     time_ms: int | None
     is_confirmed: bool
     change: Change
+    user: str | None = None
+    """None for the admin token."""
 
     @property
     def has_receipt(self) -> bool:

@@ -237,7 +237,7 @@ def _apply_record(
     change, logged_time = record.change, state.logged_time
     is_replaced_token = isinstance(change, SetAdminToken) and record.position.epoch < recovery.admin_token_epoch
     state.logged_time = LoggedTime(time_ms)
-    origin = Origin(position, record.command_id or "", ADMIN_TOKEN_NAME, "cli")  # A user's CLI keeps no records.
+    origin = Origin(position, record.command_id or "", record.user or ADMIN_TOKEN_NAME, "cli")
     if isinstance(change, changes.UpdateOffers | changes.RetireOffers) and changes.is_recall(change):
         record_writes(state, change, state.catalogue, position)  # A late copy can add the unknown offers.
     try:

@@ -10,7 +10,7 @@ import asyncio
 import hashlib
 import math
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
@@ -35,6 +35,8 @@ KEY_RANGE = (b"1/", b"10")
 CHUNK_BYTES = 64 * 1024
 CONCURRENT_CHUNK_COUNT = 8
 CHUNK_RETRY_DELAY_S = 0.05
+MAX_CHUNK_DELAY_S = 0.2
+"""Chunks that commit within this time delay no round noticeably."""
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -81,10 +83,7 @@ async def save_snapshot(client: EtcdClient, snapshot: Snapshot, *, is_repair: bo
     chunk_count = math.ceil(len(snapshot.state) / CHUNK_BYTES)
     entry_count = await _read_entry_count(client, snapshot.position)
     manifest = Manifest(snapshot.position, entry_count, chunk_count, await _compute_digest(snapshot.state))
-    await _map_chunks(
-        manifest,
-        lambda index, key: _put_chunk(client, key, snapshot.state[index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES]),
-    )
+    await _put_chunks(client, manifest, snapshot.state)
     value = add_checksum(msgspec.msgpack.encode(manifest))
     older_chunks = (CHUNK_PREFIX, _get_chunk_prefix(snapshot.position))
     if not await client.compare_and_put(MANIFEST_KEY, previous, value, [older_chunks]):
@@ -131,7 +130,10 @@ async def load_snapshot(client: EtcdClient, cursor: Cursor) -> Snapshot:
     manifest = await _read_local_manifest(client, revision)  # A manifest precedes the compaction that it permits.
     if manifest.position <= cursor.position:
         raise DamagedDataError(f"the entries after the snapshot at position {manifest.position} were compacted")
-    chunks = await _map_chunks(manifest, lambda _, key: client.read_local(key, revision))
+    chunks, keys = [], list(map(manifest.get_chunk_key, range(manifest.chunk_count)))
+    for start in range(0, len(keys), CONCURRENT_CHUNK_COUNT):
+        reads = (client.read_local(key, revision) for key in keys[start : start + CONCURRENT_CHUNK_COUNT])
+        chunks += await asyncio.gather(*reads)
     state = b"".join(chunk.value for chunk in chunks if chunk)
     if await _compute_digest(state) != manifest.digest:
         raise DamagedDataError(f"the snapshot at position {manifest.position} fails its checksum")
@@ -145,12 +147,21 @@ async def _read_local_manifest(client: EtcdClient, revision: int = 0) -> Manifes
     return _decode_manifest(pair)
 
 
-async def _map_chunks(manifest: Manifest, send_request: Callable[[int, bytes], Awaitable[Any]]) -> list[Any]:
-    results = []
-    for start in range(0, manifest.chunk_count, CONCURRENT_CHUNK_COUNT):
-        indexes = range(manifest.chunk_count)[start : start + CONCURRENT_CHUNK_COUNT]
-        results += await asyncio.gather(*(send_request(index, manifest.get_chunk_key(index)) for index in indexes))
-    return results
+async def _put_chunks(client: EtcdClient, manifest: Manifest, state: bytes) -> None:
+    """Entries queue behind the chunks, so as few are in flight as fill the links. A slow disk takes many at once."""
+    start, window_size, min_duration_s, may_resume = 0, 1, math.inf, True
+    while start < manifest.chunk_count:
+        indexes = range(manifest.chunk_count)[start : start + window_size]
+        chunks = {manifest.get_chunk_key(i): state[i * CHUNK_BYTES : (i + 1) * CHUNK_BYTES] for i in indexes}
+        start, start_s = indexes.stop, time.monotonic()
+        if may_resume:  # An earlier attempt at this snapshot has stored a prefix.
+            stored = await client.read_local(key := manifest.get_chunk_key(indexes[0]))
+            if may_resume := stored is not None and stored.value == chunks[key]:
+                continue
+        await asyncio.gather(*(_put_chunk(client, key, value) for key, value in chunks.items()))
+        min_duration_s = min(min_duration_s, duration_s := time.monotonic() - start_s)
+        is_queueing = duration_s > max(MAX_CHUNK_DELAY_S, 1.5 * min_duration_s)
+        window_size = max(1, window_size // 2) if is_queueing else min(window_size + 1, CONCURRENT_CHUNK_COUNT)
 
 
 async def _put_chunk(client: EtcdClient, key: bytes, value: bytes) -> None:

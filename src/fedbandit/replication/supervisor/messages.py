@@ -58,6 +58,8 @@ class Report(Message, frozen=True, kw_only=True):
 class GetReport(Message, frozen=True):
     padding: bytes = b""
     """It tests the path for large packets, in both directions."""
+    is_serving: bool = False
+    """Whether the sender's log is available. A replica with an embedded log then knows that its own is superseded."""
 
 
 class Stop(Message, frozen=True):

@@ -15,6 +15,8 @@ from fedbandit.replication.supervisor.messages import GetReport, Message, Propos
 BUSY_POLL_INTERVAL_S = 0.15
 # An available replica polls only to notice a higher epoch.
 IDLE_POLL_INTERVAL_S = 5.0
+# An absent one can return as an image from before the growth, which serves alone until it is polled.
+ABSENT_POLL_INTERVAL_S = 0.5
 # Stopping a member and admitting one each take several steps.
 OPERATION_TIMEOUT_FACTOR = 4
 
@@ -98,8 +100,9 @@ class Peers:
         """Request the reports that are due, in the background, so that an unreachable peer delays nothing."""
         now_s = time.monotonic()
         is_settled = self._local.is_available and self.leader_name is not None
-        interval_s = IDLE_POLL_INTERVAL_S if is_settled else BUSY_POLL_INTERVAL_S
         for name in self.names:
+            settled_interval_s = ABSENT_POLL_INTERVAL_S if name in self.errors else IDLE_POLL_INTERVAL_S
+            interval_s = settled_interval_s if is_settled else BUSY_POLL_INTERVAL_S
             if name not in self._polls and now_s >= self._last_polls_s.get(name, -interval_s) + interval_s:
                 self._last_polls_s[name] = now_s
                 self._polls[name] = asyncio.create_task(self._refresh_report(name))
@@ -114,7 +117,7 @@ class Peers:
 
     async def _refresh_report(self, name: str) -> None:
         try:
-            self.reports[name] = await self.send(name, GetReport(), Report)
+            self.reports[name] = await self.send(name, GetReport(is_serving=self._local.is_available), Report)
             self.errors.pop(name, None)
         except LogUnavailableError as error:
             self.reports.pop(name, None)

@@ -388,6 +388,22 @@ def _is_fenced_pair(reports: Sequence[Report]) -> bool:
     )
 
 
+def _are_three_sole_voters(reports: Sequence[Report]) -> bool:
+    """True if three logs show that a growth has promoted nobody. A running member is checked once it stops.
+
+    Two of the three would have had to store that promotion, and at most one disk is an old copy.
+    """
+    states = [report.raft_state for report in reports if report.raft_state]
+    if not states or len(states) + sum(report.is_running for report in reports) != 3:
+        return False
+    voter_ids, member_ids = states[0].committed_voter_ids, {state.member_id for state in states}
+    return (
+        len(voter_ids) == 3
+        and len(member_ids & voter_ids) == len(states)
+        and all(voter_ids == state.committed_voter_ids == state.latest_voter_ids for state in states)
+    )
+
+
 def _check_report_count(local: Report, reports: Sequence[Report], has_grace_period_elapsed: bool) -> Wait | None:
     participants = _select_participants(local, reports)
     majority = get_majority(len(local.member_names))
@@ -407,7 +423,7 @@ def _check_report_count(local: Report, reports: Sequence[Report], has_grace_peri
             f"never restarts from its genesis by itself. {FORCE_ADVICE}"
         )
     else:
-        has_enough_reports = len(log_names) > majority
+        has_enough_reports = len(log_names) > majority or _are_three_sole_voters(participants)
     if not missing_names or _is_fenced_pair(participants) or (has_enough_reports and has_grace_period_elapsed):
         return None
     if has_enough_reports:
