@@ -110,3 +110,12 @@ def test_increment_without_a_grant_stays_in_the_store_once_renewal_has_ended(tmp
     store.link.lost_reply_paths = set()
     store.skip_time(600)
     assert (store.status.pending_sequence, len(store.link.list_increments())) == (None, 5)
+
+
+def test_new_state_reports_what_an_earlier_one_has_spent_under_a_higher_limit(tmp_path):
+    store = Store(Coordinator(ManualClock()), tmp_path / "lost")
+    for _ in range(5):
+        store.upload_increment()
+    store.coordinator.apply_change(SetBudgets((STORE_ID,), BUDGET // 4))
+    replacement = Store(store.coordinator, tmp_path / "new", config=create_config(privacy=PrivacyConfig(epsilon=0.25)))
+    assert replacement.status.lifetime_epsilon == store.status.lifetime_epsilon == 1

@@ -78,3 +78,26 @@ def test_false_resends_of_one_sequence_number_end_with_the_allowance():
     upload_increments(coordinator, 1, "tea")
     merged_count = sum(resend_increment(coordinator, seal_increment("a", 1), 1) for _ in range(10))
     assert merged_count == coordinator.state.resend_allowance == 2
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_resend_is_taken_as_merged_unless_it_is_after_further_restores(seed):
+    source, coordinator = random.Random(seed), InMemoryCoordinator(budget=10**6)
+    backups, resends = [coordinator.create_backup()], {}
+    for offer_id in ("tea", "coffee"):
+        count, epoch = RETAINED_SEQUENCE_COUNT + source.randint(5, 20), coordinator.state.version.epoch
+        resends[offer_id] = upload_increments(coordinator, count, offer_id), epoch
+        backups.append(coordinator.create_backup())
+        coordinator.restore_backup(backups[0])
+    coordinator.advance_time()
+    coordinator.restore_backup(source.choice(backups))
+    coordinator.advance_time(10**6)
+    if (granted_sequence := coordinator.state.accounts["a"].granted_sequence) and source.random() < 0.7:
+        assert coordinator.exchange(seal_increment("a", granted_sequence + 1, {"cocoa": (1, 1)})).acknowledgement
+    refused_counts = []
+    for offer_id in source.sample(list(resends), 2):
+        increments, epoch = resends[offer_id]
+        merged = [sealed.sequence for sealed in increments if resend_increment(coordinator, sealed, epoch)]
+        assert coordinator.state.get_totals("city").get(offer_id, (0,) * 4)[3] == sum(merged)
+        refused_counts.append(len(increments) - len(merged))
+    assert min(refused_counts) == 0

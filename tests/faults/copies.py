@@ -134,7 +134,11 @@ class Copies:
         )
 
     def _is_refused_while_pending(self, sealed: SealedIncrement) -> bool:
-        """Return whether its store missed the acknowledgement, and was then told that a copy has taken its number."""
+        """Return whether its store missed the acknowledgement, and was then told that a copy has taken its number.
+
+        A process that has not sent the bytes itself cannot know that they have left, and must not disclose them.
+        A masked increment cannot share its number.
+        """
         exchanges = [
             each
             for lineage in self.get_lineages(sealed.increment.store_id)
@@ -144,7 +148,11 @@ class Copies:
         return (
             self.is_sequence_contested(sealed.digest)
             and not any(each.returned for each in sealed.acknowledged_uploads)
-            and any(each.refusal_code is RefusalCode.CONFLICT for each in exchanges)
+            and any(
+                each.refusal_code is RefusalCode.CONFLICT
+                and (sealed.increment.envelope or all(each.header != upload.header for upload in sealed.uploads))
+                for each in exchanges
+            )
             and all(each.sent.path != RESEND_PATH for each in exchanges)
         )
 

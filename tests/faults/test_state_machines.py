@@ -310,6 +310,21 @@ def test_increments_of_an_original_and_of_its_running_snapshots_all_count_after_
     machine.teardown()
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_increments_without_a_reply_count_after_restores_and_copies(seed):
+    source, machine = random.Random(seed), CopiedStoreAndRestoredCoordinatorMachine()
+    choices = [Delivery.NORMAL] * 4 + [Delivery.LOST_REPLY, Delivery.LOST_REQUEST, Delivery.CRASH_BEFORE_REPLY]
+    for _ in range(1 + seed % 2):
+        store, backup = machine.get_store(source.choice([0, 3, 4, -1])), machine.simulation.back_up_coordinator()
+        snapshot = store.copy_state()
+        store.run_steps(source.choices(choices, k=source.randint(2, 12)))
+        store.run_steps([Delivery.LOST_REPLY] * source.randint(0, 6), path=UPLOAD_PATH)
+        machine.simulation.restore_coordinator(backup)
+        machine.start_copy(store.enrolment, snapshot, is_clone=True, is_snapshot=source.random() < 0.7)
+        machine.stores[-1].run_steps(source.choices(choices, k=source.randint(2, 12)))
+    machine.teardown()
+
+
 def test_original_withholds_its_increment_once_its_resends_show_the_charges_of_a_snapshot():
     """Its reservation is the first request of the epoch, and the ledger then shows no more than its own cost."""
     machine = CopiedStoreAndRestoredCoordinatorMachine()
@@ -323,7 +338,7 @@ def test_original_withholds_its_increment_once_its_resends_show_the_charges_of_a
     machine.teardown()
 
 
-def test_increment_whose_acknowledgement_was_lost_may_be_refused_once_a_snapshot_has_its_number():
+def test_increment_whose_acknowledgement_was_lost_counts_although_a_snapshot_has_its_number():
     machine = CopiedStoreAndRestoredCoordinatorMachine()
     store, backup = machine.get_store(0), machine.simulation.back_up_coordinator()
     snapshot = store.copy_state()
@@ -344,6 +359,18 @@ def test_wiped_store_may_share_a_period_after_a_restore_without_the_cost_of_its_
     assert machine.stores[-1].run_steps([Delivery.NORMAL] * 8).acknowledged_sequence == 0
     assert machine.stores[-1].run_steps([Delivery.NORMAL] * 100, step_s=3_600).acknowledged_sequence > 0
     machine.teardown()
+
+
+def test_checker_reports_a_wiped_store_that_waits_less_than_a_period_after_a_restore(monkeypatch):
+    machine = CopiedStoreAndRestoredCoordinatorMachine()
+    store, backup = machine.get_store(4), machine.simulation.back_up_coordinator()
+    upload_increments(store, 1)
+    machine.simulation.restore_coordinator(backup)
+    monkeypatch.setattr(Accountant, "_unknown_cost", 0)
+    machine.start_copy(store.enrolment, None, is_clone=False, is_snapshot=False)
+    upload_increments(machine.stores[-1], 1)
+    with pytest.raises(AssertionError, match="check_budget_is_charged_before_upload"):
+        machine.teardown()
 
 
 def test_snapshot_that_then_loses_its_database_misses_only_the_grants_that_no_record_shows():

@@ -76,6 +76,8 @@ class Ledger(Message, frozen=True):
     """Then also above the sequence number of every lost grant."""
     renewal_ms: Count | None = 0
     """The length of the coordinator's period, or None if the budget does not renew. 0.4.0 does not state it."""
+    max_past_limit: Count = 0
+    """The highest `period_limit` that was ever lowered in the chain. An earlier state of the store may have had it."""
 
 
 class Hold(Message, frozen=True):

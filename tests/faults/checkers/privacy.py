@@ -10,7 +10,7 @@ from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.messages import Grant, UploadReply, ViewReply
 from tests.faults.copies import Copies
-from tests.faults.history import Exchange, History, SealedIncrement, group_by
+from tests.faults.history import History, SealedIncrement, group_by
 from tests.faults.planner import (
     KEYLESS_OFFER_ID,
     MAX_DECISIONS_PER_OFFER,
@@ -119,11 +119,15 @@ def _find_total_excess(
                 yield f"{total - later_cost} nanoepsilon up to {sealed}, above the limit of {limit}"
 
 
+def _get_seal_s(sealed: SealedIncrement) -> float:
+    return sealed.increment.evidence_end_s + sealed.increment.wait_s
+
+
 def _find_periodic_excess(
     charged: list[tuple[SealedIncrement, int]], limit: int, renew_every_days: float
 ) -> Iterator[str]:
     """A span shorter than n periods touches n + 1. Times are rounded to 10 s."""
-    charges = [(sealed.increment.evidence_end_s + sealed.increment.wait_s, cost) for sealed, cost in charged]
+    charges = [(_get_seal_s(sealed), cost) for sealed, cost in charged]
     for period_count in SPAN_PERIOD_COUNTS:
         span_s, span_limit = period_count * renew_every_days * DAY_S - 20, (period_count + 1) * limit
         if (cost := _find_max_charge(charges, span_s)) > span_limit:
@@ -186,25 +190,28 @@ def check_budget_is_charged_before_upload(history: History) -> Iterator[str]:
                 upload = sealed.uploads[0]
                 charged_cost = upload.sent.charged_cost if upload.header.lineage == lineage else None
                 if charged_cost is not None and charged_cost < sent_cost:
-                    is_renewing = history.stores[store_id].renew_every_days is not None
-                    expected_cost = sent_cost - _sum_unseen_grants(copies, ordered[:index], upload, is_renewing)
+                    period_days = history.stores[store_id].renew_every_days
+                    expected_cost = sent_cost - _sum_unseen_grants(copies, ordered[:index], sealed, period_days)
                     if charged_cost < expected_cost:
                         yield f"{store_id} had charged {charged_cost} of {expected_cost} when it sent {sealed}"
 
 
-def _sum_unseen_grants(copies: Copies, increments: list[SealedIncrement], upload: Exchange, is_renewing: bool) -> int:
-    """Return the cost of the `increments` of other copies that no ledger can have shown before `upload`.
+def _sum_unseen_grants(
+    copies: Copies, increments: list[SealedIncrement], sealed: SealedIncrement, period_days: float | None
+) -> int:
+    """Return the cost of the `increments` of other copies that no ledger can have shown before `sealed` was sent.
 
     A store that holds a grant uploads without another request, also if a restored coordinator has since given grants to
-    a copy. For a lost grant it spends a whole period, not a cost, which `check_budget_is_never_exceeded` checks.
+    a copy. For a lost grant it spends a whole period, not a cost, so it must seal a whole period later.
     """
+    upload, period_s = sealed.uploads[0], math.inf if period_days is None else period_days * DAY_S - 20
     return sum(
         each.increment.cost
         for each in increments
         if not copies.is_hidden(each.digest, upload.header.lineage)
         and (
             copies.is_first_granted_after(each.digest, upload)
-            or (is_renewing and copies.has_unknown_cost(each.digest, upload))
+            or (_get_seal_s(sealed) - _get_seal_s(each) >= period_s and copies.has_unknown_cost(each.digest, upload))
         )
     )
 

@@ -7,7 +7,7 @@ from fedbandit.privacy.budget import convert_to_epsilon
 
 def build_status(store: Components, acknowledged_sequence: int, storage_error: str | None) -> StoreStatus:
     """Thread-safe. `acknowledged_sequence` is that of the view which decisions use."""
-    pending = store.uploader.pending
+    pending = store.uploader.unanswered
     latest_sequence = store.uploader.acknowledged_sequence if pending is None else pending.sequence
     accountant, view = store.accountant, store.decider.view
     reached_limit, traffic = accountant.find_reached_limit(store.decider.plan_cost), store.decider.traffic

@@ -128,6 +128,11 @@ class Accountant:
         return math.inf if renewal_ms is None else max(self._own_period_s, renewal_ms / 1000)
 
     @property
+    def _max_limit(self) -> int:
+        """The highest limit that any copy of this store has obeyed."""
+        return max(self._own_limit, 0 if self._account.ledger is None else self._account.ledger.max_past_limit)
+
+    @property
     def _carried_cost(self) -> int:
         """Without renewal, the limit also covers the periods that an earlier configuration closed."""
         return self._account.closed_cost if self._period_s == math.inf else 0
@@ -208,8 +213,8 @@ class Accountant:
         account.period_start_s, account.ledger_period_index = math.inf, None
         account.lifetime_cost += cost or 0
         if cost is not None and self._period_s < math.inf:  # What exceeds the limit was spent in earlier periods.
-            closed_cost = account.closed_cost + max(0, account.period_cost + cost - self._own_limit)
-            account.closed_cost = max(account.closed_cost, min(closed_cost, self._own_limit * self.ledger_period_index))
+            closed_cost = account.closed_cost + max(0, account.period_cost + cost - self._max_limit)
+            account.closed_cost = max(account.closed_cost, min(closed_cost, self._max_limit * self.ledger_period_index))
         if cost is None:
             cost = account.unknown_grant_cost = self._own_limit
         self._charge_common_cost(cost)
@@ -240,7 +245,7 @@ class Accountant:
     def _record_charge(self) -> None:
         account = self._account
         max_cost = account.common_cost + max(account.max_key_cost, account.keyless_cost)
-        account.period_cost = max(account.period_cost, min(max_cost, self._own_limit))  # Every copy obeys the limit.
+        account.period_cost = max(account.period_cost, min(max_cost, self._max_limit))
         if account.ledger_period_index is None:
             account.ledger_period_index = self.ledger_period_index
         self._save_account()

@@ -40,6 +40,8 @@ class SealedIncrement(msgspec.Struct, array_like=True):
     acknowledgement: Acknowledgement | None = None
     refusal: str | None = None
     has_keyless: bool = True
+    lacks_reply: bool = False
+    """Whether it was uploaded without a reply, and a restore has then given its sequence number to a copy."""
 
     @property
     def digest(self) -> bytes:
@@ -49,7 +51,8 @@ class SealedIncrement(msgspec.Struct, array_like=True):
     def may_be_merged(self) -> bool:
         """Whether a restore can have lost it. Another copy of the store may have had its only acknowledgement."""
         is_superseded = self.granted_epoch > 0 and (self.refusal or "").startswith(RefusalCode.SUPERSEDED.value)
-        return self.acknowledgement is not None or self.state is IncrementState.ACKNOWLEDGED or is_superseded
+        is_acknowledged = self.acknowledgement is not None or self.state is IncrementState.ACKNOWLEDGED
+        return is_acknowledged or is_superseded or self.lacks_reply
 
     def check_answer(self, answer: Grant | Acknowledgement) -> None:
         if (answer.sequence, answer.digest) != (self.sequence, self.digest):

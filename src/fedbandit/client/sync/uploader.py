@@ -44,6 +44,7 @@ from fedbandit.protocol.messages import (
     ReserveRequest,
     UploadRequest,
 )
+from fedbandit.protocol.refusals import RefusalCode
 from fedbandit.protocol.store_config import StoreConfig
 from fedbandit.protocol.view import KnownSections, ViewVersion
 
@@ -97,6 +98,8 @@ class Uploader:
         self.resends = self._read_resends(self._progress.settled_sequence, self.epoch)
         """The first of the acknowledged increments that the current epoch may lack. Empty only if there is none."""
         self._granted: SealedIncrement | None = None
+        self._uploaded: SealedIncrement | None = None
+        """The last increment whose bytes this process has sent. A grant alone does not show that they have left."""
         self._own_digest = b""
         """The latest grant that the ledger showed for this copy of the store."""
 
@@ -146,6 +149,11 @@ class Uploader:
         """The increment that the next request is about."""
         return self.resends[0] if self.resends else self.pending
 
+    @property
+    def unanswered(self) -> SealedIncrement | None:
+        """The pending increment, or a resend that has never had an answer. Any thread may read it."""
+        return self.pending or next((each for each in self.resends[-1:] if each.lacks_reply), None)
+
     def check_costs(self) -> None:
         """Assert the module's equation. The store calls it only before a seal, where a failure stops no recall."""
         progress, pending = self._progress, self.pending
@@ -176,6 +184,7 @@ class Uploader:
         if sealed is not self.pending:
             return ResendRequest(store_id, self._list_next_resends(), known)
         if sealed is self._granted:
+            self._uploaded = sealed
             return UploadRequest(store_id, sealed.sealed_bytes, known)
         return ReserveRequest(
             store_id,
@@ -255,7 +264,15 @@ class Uploader:
     def refuse_increment(self, sealed: SealedIncrement, reason: str, elapsed_s: float) -> None:
         sealed.state, sealed.refusal, sealed.settled_epoch = IncrementState.REFUSED, reason, self.epoch
         self._progress.next_seal_s = elapsed_s + self._config.upload_interval_s
-        self._finish_increment(sealed)
+        is_disclosed = sealed is self.pending and sealed is self._uploaded and sealed.granted_epoch < self.epoch
+        # A resend can share its sequence number with a copy's increment, unless it is masked.
+        is_reused = reason.startswith(RefusalCode.CONFLICT.value) and self._config.privacy.aggregator_key is None
+        if is_disclosed and is_reused:
+            sealed.lacks_reply, sealed.settled_epoch = True, sealed.granted_epoch
+            self._finish_increment(sealed)
+            self.resends.append(sealed)
+        else:
+            self._finish_increment(sealed)
 
     def settle_increment(self, sealed: SealedIncrement) -> None:
         """Record that the current epoch includes `sealed`."""

@@ -138,6 +138,8 @@ def write_plan(state: CoordinatorState, plan: Plan) -> None:
             state.store_index.update_store(account)
         state.ensure_segment(account.segment).revoked_count += account.token_hash is None
         if previous := state.accounts.get(account.store_id):
+            if account.period_limit < previous.period_limit and state.log_format_version >= 6:
+                state.max_past_limit = max(state.max_past_limit, previous.period_limit)
             state.segments[previous.segment].revoked_count -= previous.token_hash is None
             if previous.segment == account.segment:
                 state.accounts[account.store_id] = account

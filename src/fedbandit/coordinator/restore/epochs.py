@@ -114,6 +114,7 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
     if state.recovery is None and state.resend_allowance:  # That epoch did not record what its replay had merged.
         state.aggregation.unrecorded_replay_epoch = state.version.epoch
     suspend_grants(state)
+    previous, previous_epoch = state.recovery or Recovery(), state.version.epoch
     state.version = ViewVersion(epoch, 0)
     state.results = replace(get_current_results(state), inherited_ms=settings.results.until_ms or 0)
     state.recovery = Recovery(
@@ -124,6 +125,9 @@ def begin_epoch(state: CoordinatorState, epoch: int) -> Recovery:
         may_lack_stores=True,
         contiguous_counts=settings.contiguous_counts,
     )
+    if state.log_format_version >= 6:
+        state.recovery.unrecorded_epoch = previous.unrecorded_epoch or previous_epoch
+        state.recovery.grant_origins = previous.grant_origins
     state.resend_allowance += 1
     state.sessions = {}  # Any of them may have ended since.
     # A store can have received another catalogue since this state's time.

@@ -107,6 +107,7 @@ def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: 
             earlier_grant,
             0 if earlier_grant is None else block.sequence_bound,
             renewal_ms or None,
+            block.max_past_limit,
         )
         if request.known is None:
             yield Response(200, encode_message(messages.Grant(sequence, digest, block.version, ledger)))

@@ -77,6 +77,7 @@ class ReplyBlock(msgspec.Struct, frozen=True, array_like=True, gc=False):
     change_count: int
     witness_key: bytes
     sequence_bound: int
+    max_past_limit: int
     replies: bytes
     """A `REPLY_RECORD` for each request."""
     grants_before_restore: dict[str, tuple[int, bytes]]

@@ -102,6 +102,7 @@ class BlockRound:
                 state.change_count,
                 witness_key,
                 state.compute_sequence_bound(),
+                state.max_past_limit,
                 replies[start:end].tobytes(),
                 {account.store_id: account.recovery.highest_grant for account in restored if account.recovery},
                 used_views,

@@ -204,6 +204,10 @@ class Recovery(msgspec.Struct):
     """For each epoch whose changes it includes only with a gap, the `change_count` before the first gap."""
     settings_part_count: int = 0
     """The `ReportSettingsPart` commands that have taken effect, so that the reports of two copies cannot interleave."""
+    unrecorded_epoch: int = 0
+    """The last epoch whose grants `grant_origins` may lack. 0 until an epoch begins in log format 6."""
+    grant_origins: dict[str, tuple[tuple[int, int], ...]] = {}
+    """By store ID, in ascending order: a sequence number, and the epoch that first granted those from it on."""
 
 
 class CoordinatorState(msgspec.Struct, kw_only=True):
@@ -304,6 +308,8 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
 
     default_budget: Budget | None = None
     """That of new stores. None in a chain from 0.3.0 or earlier, until the operator sets the budget of all stores."""
+    max_past_limit: int = 0
+    """See `Ledger`. It counts from log format 6 on."""
     accounts: _Accounts = msgspec.field(default_factory=AccountTable)
     contacts: dict[str, Contact] = {}
     keeps_store_history: bool = False
@@ -531,6 +537,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
             None if account.recovery is None else account.recovery.highest_grant,
             0 if account.recovery is None else self.compute_sequence_bound(),
             account.renewal_ms,
+            self.max_past_limit,
         )
 
     def compute_sequence_bound(self) -> int:

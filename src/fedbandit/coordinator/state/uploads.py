@@ -126,6 +126,7 @@ def apply_reserve(state: CoordinatorState, command: Reserve) -> None:
     is_exempt = granted.resend_count > state.accounts[granted.store_id].resend_count
     if state.recovery is not None and state.log_format_version >= 5:
         granted = reused_sequences.record_grant(granted, command, state.version.epoch)
+        reused_sequences.record_origin(state.recovery, granted, command, state.version.epoch)
     state.accounts[granted.store_id] = granted
     if not is_exempt:
         is_keyless_store = command.has_keyless is not False and not granted.has_customer_keys
@@ -270,6 +271,7 @@ def _check_reused_sequence(state: CoordinatorState, reserve: Reserve, merge: Mer
     if not prefixes:
         message = f"sequence {sequence} was granted after a restore, to these bytes or to those of a copy of the store"
         is_unknown = reused_sequences.may_be_reused(account, reserve)
+        is_unknown |= reused_sequences.has_other_origin(state.recovery, reserve)
         return _build_refusal(state, account, RefusalCode.CONFLICT, message) if is_unknown else None
     if not (account.has_resend_allowance(state.resend_allowance) and reused_sequences.can_add_digest(account)):
         return _build_conflict_refusal(state, account, sequence)
