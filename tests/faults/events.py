@@ -194,6 +194,15 @@ class OfferPaused(OfferChanged):
     """`value` is 1 for a pause, and 0 for a resumption."""
 
 
+class OffersRanked(_Event):
+    """The offers that a store would serve. Its status was read at `start_s`, before its ranking."""
+
+    start_s: float
+    store_id: str
+    view_age_s: float | None
+    offer_ids: tuple[str, ...]
+
+
 class CapRaised(_Event):
     """Written before the change is sent."""
 
@@ -329,6 +338,7 @@ Event = (
     | BackupRestored
     | OfferChanged
     | OfferPaused
+    | OffersRanked
     | CapRaised
     | CappedOfferPrinted
     | GatewayRevoked

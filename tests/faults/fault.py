@@ -28,6 +28,7 @@ class Requirement(enum.Enum):
     NAMESPACES = "user namespaces or root, with unshare and ip"
     STRACE = "strace"
     GATEWAYS = "--gateways"
+    LONG_RUN = "--duration 120 or --fault"
     TERMINALS = "an agent on this machine"
 
 

@@ -26,7 +26,7 @@ from fedbandit.protocol.aggregation import BatchReply
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.messages import UploadRequest
-from tests.faults import cap_bugs, gateway_bugs, terminal_bugs
+from tests.faults import cap_bugs, gateway_bugs, offer_bugs, terminal_bugs
 
 
 class RedrawingUploader(Uploader):
@@ -341,6 +341,9 @@ PLANTED_BUGS = {
         "check_recalls_are_in_every_reply",
         gateway_bugs.send_previous_offer_state,
         gateway_count=1,
+    ),
+    "added-offer-withheld": PlantedBug(
+        "change_catalogue", "check_stores_serve_their_offers", substitute_in_store=offer_bugs.withhold_added_offers
     ),
     "revocation-ignored": PlantedBug(
         "revoke_gateway", "check_revoked_gateways_serve_nothing", gateway_bugs.ignore_revocations, gateway_count=1

@@ -77,6 +77,11 @@ class Recorder:
         result = self.client.record_outcome(decision_id, redeemed=False)
         self._write_event(events.OutcomeReported(self._get_time_s(), decision_id, result, is_repeated=True))
 
+    def record_ranking(self) -> None:
+        start_s, view_age_s = self._get_time_s(), self.client.get_status().view_age_s
+        offer_ids = tuple(offer.offer_id for offer in self.client.get_ranking())
+        self._write_event(events.OffersRanked(self._get_time_s(), start_s, self._store_id, view_age_s, offer_ids))
+
     def serve_checkouts(self, checkout_count: int, is_redeemed: Callable[[str], bool | None]) -> events.DecisionMade:
         """Make decisions, and return the last one. Each outcome is reported at once, or never if it is None."""
         status_time_s, status = self._get_time_s(), self.run_call(self.client.get_status)

@@ -47,7 +47,9 @@ FAULTS = {
 LOAD_FAULT_NAMES = [
     name
     for name, fault in FAULTS.items()
-    if fault.requirements.isdisjoint({Requirement.STATE_LOSS, Requirement.TERMINALS, Requirement.GATEWAYS})
+    if fault.requirements.isdisjoint(
+        {Requirement.STATE_LOSS, Requirement.TERMINALS, Requirement.GATEWAYS, Requirement.LONG_RUN}
+    )
 ]
 """The faults that keep the stores' state directories, for a run whose replicas the harness does not control."""
 START_TIMEOUT_S = 120.0
@@ -88,6 +90,7 @@ def select_faults(system: System, options: RunOptions) -> tuple[list[Fault], dic
         Requirement.NAMESPACES: cluster is not None and cluster.network is not None,
         Requirement.STRACE: can_inject_into_syscalls(),
         Requirement.GATEWAYS: system.gateways is not None,
+        Requirement.LONG_RUN: options.duration_s >= RunOptions.duration_s or bool(options.fault_names),
         Requirement.TERMINALS: system.agent_store is not None,
     }
     faults, skipped_names = [], {}

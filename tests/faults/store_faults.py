@@ -8,10 +8,12 @@ import ssl
 import time
 from urllib.parse import urlsplit
 
+from fedbandit.protocol.clock import HOUR_S
 from fedbandit.protocol.messages import UPLOAD_PATH
 from tests.faults import events
 from tests.faults.controls import CrashStep, LinkFault
 from tests.faults.fault import Fault, Requirement, define_fault, enter_all
+from tests.faults.operator_faults import change_catalogue, recall_within_large_change
 from tests.faults.syscalls import DATABASE_WRITE_CALLS, inject_into_syscalls
 
 STORE_FAULTS: list[Fault] = []
@@ -24,6 +26,8 @@ CLOCK_JUMPS_S = (-3e8, -86_400, -3_600, 3_600, 86_400, 3e8)
 STALLED_CONNECTION_COUNT = 100
 OFFLINE_S = 6.0
 """Long enough for a store that backs off to send two requests after its first second offline."""
+LONG_OUTAGE_S = 2 * HOUR_S
+"""In campaign time."""
 
 define_store_fault = functools.partial(define_fault, STORE_FAULTS)
 define_state_loss = define_store_fault(Requirement.STATE_LOSS, exclusion_group="store state")
@@ -110,6 +114,19 @@ def kill_offline_store(system, random_source):
         time.sleep(OFFLINE_S)
         with enter_all(map(system.fleet.stop_store, stores)):
             pass
+        yield _name_stores(stores)
+
+
+@define_store_fault(Requirement.LONG_RUN, exclusion_group="large recall")
+def cut_links_for_hours(system, random_source):
+    """The operator changes offers during the outage, and one store restarts in it."""
+    stores = _choose_stores(system, random_source)
+    step_s = stores[0].assignment.load.clock.to_real_s(LONG_OUTAGE_S) / 2
+    with _enable_link_fault(system, LinkFault.DOWN, [store.index for store in stores]):
+        for change_offers in (change_catalogue, recall_within_large_change):
+            with contextlib.contextmanager(change_offers)(system, random_source), system.fleet.stop_store(stores[0]):
+                pass
+            time.sleep(step_s)
         yield _name_stores(stores)
 
 

@@ -28,6 +28,7 @@ from tests.faults.recording import Recorder, create_stall_meter, list_reported_d
 STORE_NICENESS = 10
 """Real stores do not compete with the replicas for cores."""
 MAX_REPEATED_OUTCOME_COUNT = 200
+RANKING_INTERVAL_COUNT = 5
 SEAL_WAIT_S = 0.1
 """In real seconds: the typical time from the end of a plan to its seal."""
 HELD_INTERVAL_S = 4.0
@@ -150,6 +151,8 @@ def _serve_checkouts(assignment: StoreAssignment, control: np.void, recorder: Re
     for index in itertools.count():
         if index % 20 == 0 and not parent.is_alive():
             return
+        if index % RANKING_INTERVAL_COUNT == 0:
+            recorder.record_ranking()
         hold_s = control["hold_until_s"] - time.time()
         if control["is_held"] and hold_s <= 0:
             control["is_held"] = False

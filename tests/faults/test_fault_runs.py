@@ -50,6 +50,12 @@ def test_promises_hold_through_failing_gateways(tmp_path):
     assert report["fault_count"] > 0 and report["held_reply_count"] > 0
 
 
+@pytest.mark.slow
+def test_promises_hold_through_an_outage_of_hours(tmp_path):
+    exit_code, report = run_harness(tmp_path, "--fault=cut_links_for_hours", "--replicas", "1", "--duration", "1")
+    assert (report["violations"], exit_code, report["fault_count"]) == ([], 0, 1)
+
+
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 @pytest.mark.slow
 def test_checker_catches_planted_bug(tmp_path, name):

@@ -12,6 +12,7 @@ from tests.faults.checkers import (
     exhaustion,
     gateways,
     noise,
+    offers,
     outcomes,
     privacy,
     restarts,
@@ -62,6 +63,7 @@ CHECKERS = {
         decisions.check_view_age,
         decisions.check_view_age_is_not_overstated,
     ),
+    "Offers": (offers.check_stores_serve_their_offers,),
     "Outcomes": (outcomes.check_outcomes_are_durable, outcomes.check_decision_ids_are_unique),
     "Terminals": (
         terminals.check_terminal_versions_never_decrease,
