@@ -12,7 +12,7 @@ from fedbandit.coordinator.admin.routes import PERMISSIONS, ROUTES
 from fedbandit.coordinator.console import paths
 from fedbandit.coordinator.users.access import Permission
 from fedbandit.coordinator.users.sign_ins import MAX_FAILURES_PER_NAME
-from tests.admin.harness import run_chain
+from tests.admin.harness import Chain, run_chain
 from tests.admin.test_recovery import restore_backup
 from tests.console.harness import FormClient, create_user
 from tests.coordinator.live import ReplicaClient
@@ -129,6 +129,16 @@ def test_failed_sign_ins_lock_only_that_name(chain):
     assert page.status == 429 and 0 < int(page.headers["retry-after"]) <= 60
     assert client.sign_in("viewer", chain.tokens["viewer"]).status == 303
     assert client.sign_in("x" * 9_000, token).status == 413
+
+
+def test_failed_sign_ins_lock_nobody_out_if_the_relay_hides_their_address(tmp_path):
+    chain = Chain(tmp_path / "chain", 1)
+    path = chain.cluster.config_paths[0]
+    path.write_text(f"handshake_timeout_s = 60\n{path.read_text()}")
+    with chain.cluster:
+        client, token = FormClient(chain), create_user(chain, "maria", "viewer")
+        assert [client.sign_in("maria", "x").status for _ in range(MAX_FAILURES_PER_NAME + 1)][-1] == 429
+        assert client.sign_in("maria", token).status == 303
 
 
 def test_viewer_token_still_works_as_a_basic_password(chain):

@@ -6,8 +6,6 @@ from tests.faults import events
 from tests.faults.history import History
 
 REVOCATION_DELAY_S = 1.0
-MAX_LATE_REPLY_COUNT = 2
-"""A replica that resumes from a pause relays a request before its next check. A probe has at most two of them open."""
 
 
 def check_revoked_gateways_serve_nothing(history: History) -> Iterator[str]:
@@ -22,5 +20,5 @@ def check_revoked_gateways_serve_nothing(history: History) -> Iterator[str]:
             and start_s < each.sent.time_s
             and each.received_s < revocation.time_s
         ]
-        if len(served) > MAX_LATE_REPLY_COUNT:
+        if served:
             yield f"{len(served)} requests were served after the revocation at {revocation.start_s:.3f}: {served[-1]}"

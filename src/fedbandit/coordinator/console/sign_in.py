@@ -46,12 +46,14 @@ async def sign_in(coordinator: Coordinator, request: HttpRequest, form: Form) ->
     """A user gives their own name. The admin token and the viewer token take any."""
     name, target = form.fields.get("name", "")[: 2 * MAX_ID_LENGTH], form.fields.get("next", "")
     host, tracker = request.client_address.rpartition(":")[0], coordinator.sign_ins
+    principal = find_principal(coordinator.state, hash_token(form.fields.get("token", "").strip()))
     try:
-        tracker.check_rate(host, name)
+        # The relay hides the address, so a stranger's failures would lock every user out.
+        if principal is None or not coordinator.config.listener.needs_relay:
+            tracker.check_rate(host, name)
     except RefusedError as error:
         retry_after = ("retry-after", str(math.ceil(error.refusal.retry_after_s or 0)))
         return render_form(request, retry_after, target=target, status=429, message=error.refusal.message, name=name)
-    principal = find_principal(coordinator.state, hash_token(form.fields.get("token", "").strip()))
     if (
         principal is None
         or not principal.has_permission(Permission.DASHBOARD)
