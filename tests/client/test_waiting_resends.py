@@ -1,15 +1,12 @@
 """A store whose resends wait, as masked ones do after a restore while the aggregator is down."""
 
-import pytest
-
-from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.messages import RESEND_PATH
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.server.http import encode_refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view counts only with all acknowledged increments")
 def test_store_serves_a_new_offer_while_its_resends_wait(store, coordinator):
     def answer_request(path, body, held_s=0.0):
         if path != RESEND_PATH:
@@ -21,8 +18,18 @@ def test_store_serves_a_new_offer_while_its_resends_wait(store, coordinator):
 
     backup = coordinator.create_backup()
     store.upload_increment()
+    version = store.status.view_version
     coordinator.restore_backup(backup)
     coordinator.answer_request = answer_request
     coordinator.apply_change(UpsertOffers((Offer("dates"),), retires_others=True))
     store.run_for(600)
-    assert store.client.select_offer().offer_id == "dates"
+    for _ in range(2):
+        decision = store.client.select_offer()
+        assert (decision.offer_id, decision.view_version) == ("dates", version) and decision.view_age_s >= 600
+        store.restart_after_crash()
+    coordinator.apply_change(UpdateOffers(("dates",), is_paused=True))
+    store.run_for(600)
+    assert store.client.select_offer().offer_id is None
+    del coordinator.answer_request
+    store.run_for(600)
+    assert store.status.view_version.epoch > version.epoch and coordinator.account.merged_count == 1

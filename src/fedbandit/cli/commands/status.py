@@ -75,7 +75,7 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
     if any(report.status.is_replaying_batches for report in reports if report.status and report.is_available):
         click.echo(
             "Warning: this epoch has not read the aggregator's batches yet, so masked uploads and resends wait, "
-            "and stores with resends get no new offers. If that lasts, read the leader's log, and check the aggregator."
+            "and the views of stores with resends age. If that lasts, read the leader's log, and check the aggregator."
         )
     session.record_settings(ChangePosition(chain.epoch, chain.change_count))
     if description := describe_lost_changes(session):

@@ -4,6 +4,7 @@ Invariants:
 - Requests and their times depend only on replies, the clock, the random source and the sealed bytes.
 - A reply is used only if its version is at least that of every earlier reply.
 - A view is accepted only if it is complete, and includes every acknowledged increment. It withholds offers in any case.
+  If the coordinator keeps resends waiting, the store serves its offers too, under the last accepted version and age.
 - An acknowledgement counts only with a complete view. Until then, the same request fetches the remaining sections.
 - Uploads delay a download that is due by at most `MAX_DOWNLOAD_DELAY_REAL_S`, two requests and a backoff.
 """
@@ -38,6 +39,7 @@ MAX_RETRY_AFTER_S = HOUR_S
 MIN_PENDING_POLL_INTERVAL_S = 1.0
 MAX_DOWNLOAD_DELAY_REAL_S = 10.0
 MAX_ERROR_LENGTH = 500
+MAX_RESEND_WAIT_REAL_S = 20.0
 _FINAL_CODES = (
     RefusalCode.CONFLICT,
     RefusalCode.SUPERSEDED,
@@ -112,6 +114,8 @@ class Synchronizer:
         self._is_budget_exhausted = is_budget_exhausted
         self._quotas = quotas
         self.view = view
+        self._resend_deadline_s = math.inf
+        """From then on, waiting resends no longer hold back new offers."""
         allowed_catalogue = None if latest_catalogue is None else latest_catalogue.catalogue
         self.receiver = ViewReceiver(initial_catalogue, view, store_id, allowed_catalogue)
         self.latest_catalogue = latest_catalogue
@@ -343,6 +347,9 @@ class Synchronizer:
             retry_after_s = min(retry_after_s, MAX_BACKOFF_S * self._timeline.clock.scale)
             self._next_upload_s = now_s + max(retry_after_s, MIN_PENDING_POLL_INTERVAL_S)
             self._upload_failure = None
+            if self._uploader.resends:
+                deadline_s = now_s + MAX_RESEND_WAIT_REAL_S * self._timeline.clock.scale
+                self._resend_deadline_s = min(self._resend_deadline_s, deadline_s)
             self.last_error = (
                 f"acknowledged increments are being sent again; {reason[:MAX_ERROR_LENGTH]}"
                 if self._uploader.resends
@@ -376,10 +383,16 @@ class Synchronizer:
     def _accept_view(
         self, view: View, decoded_view: DecodedView, ledger: messages.Ledger, now_s: float, byte_count: int
     ) -> None:
+        confirmed_s, resend_error = decoded_view.confirmed_s, None
         if self._uploader.resends:
-            self.last_error = f"epoch {view.version.epoch} lacks acknowledged increments, which are being sent again"
-            self.schedule.postpone_download(now_s)
-            return
+            resend_error = f"epoch {view.version.epoch} lacks acknowledged increments, which are being sent again"
+            if self.view is None or now_s < self._resend_deadline_s:
+                self.last_error = resend_error
+                self.schedule.postpone_download(now_s)
+                return
+            decoded_view = replace(decoded_view, version=self.view.version, confirmed_s=self.view.confirmed_s)
+        else:
+            self._resend_deadline_s = math.inf
         if ledger.merged_sequence < self._uploader.confirmed_sequence:
             sequence = self._uploader.confirmed_sequence
             raise ProtocolError(f"the view {view.version} lacks the acknowledged sequence {sequence}")
@@ -392,14 +405,16 @@ class Synchronizer:
         is_unchanged = self.view is not None and decoded_view.tags == self.view.tags
         self.schedule.record_view(byte_count, now_s, is_unchanged=is_unchanged)
         self._timeline.set_coordinator_time(
-            view.time_s, decoded_view.confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number
+            view.time_s, confirmed_s, now_s, view.disputed_lag_s, view.time_correction_number
         )
         self._quotas.accept_view(decoded_view.catalogue, view, now_s)
         if view.lacks_quotas:
             self.schedule.request_download()
         failure = self._get_upload_failure()
         self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
-        if (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:
+        if resend_error is not None:
+            self.last_error = resend_error
+        elif (lost_count := self._uploader.acknowledgement_count - ledger.merged_count) > 0:
             self.last_error = f"the coordinator lacks {lost_count} acknowledged increments, and refused them again"
 
     def _report_error(self, request: Request, reason: str) -> None:
