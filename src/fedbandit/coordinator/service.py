@@ -34,6 +34,7 @@ from fedbandit.coordinator.serving.block_server import BlockServer, convert_acco
 from fedbandit.coordinator.serving.clock_reporter import ClockReporter
 from fedbandit.coordinator.serving.gateway_links import GatewayLinkTable
 from fedbandit.coordinator.serving.held_downloads import HoldReporter, issue_ticket
+from fedbandit.coordinator.serving.round_budget import RoundBudget
 from fedbandit.coordinator.serving.store_api import (
     StoreRequest,
     answer_request,
@@ -91,12 +92,14 @@ class Coordinator:
         self._clock_reporter = ClockReporter(
             group_commit, clock, config.name, len(config.replication.members), config.max_downtime_days
         )
+        self._round_budget = RoundBudget(lambda: group_commit.round_count)
         self._block_server = BlockServer(
             group_commit,
             self._witness_key,
             self._clock_reporter.contacts,
             self.response_counts,
             self._build_unavailable_response,
+            self._round_budget,
         )
 
     @property
@@ -190,7 +193,11 @@ class Coordinator:
         elif type(command) is Merge and command.envelope and self._held_uploads.can_hold(command.digest):
             respond(HELD_RESPONSE)
             self._held_uploads.hold_upload(command.digest, functools.partial(self._answer_request, request, respond))
-        elif request.hold is not None and (ticket := issue_ticket(self._machine.state, request)):
+        elif (
+            request.hold is not None
+            and not self._must_defer(request)
+            and (ticket := issue_ticket(self._machine.state, request))
+        ):
             self._record_store_report(request, is_served=True)
             respond(ticket)
         else:
@@ -207,6 +214,12 @@ class Coordinator:
             if witness and (evidence := find_rollback(self._machine.state, store_id, witness, self._witness_key)):
                 return evidence
         return None
+
+    def _must_defer(self, request: StoreRequest) -> bool:
+        state = self._machine.state
+        if request.known is None or not (account := authenticate_settings(state, request.store_id, request.token_hash)):
+            return False
+        return self._round_budget.must_defer(state, account, request.known)
 
     def _find_refusal(self) -> Response | None:
         return None if self.is_ready else self._build_unavailable_response()
@@ -232,6 +245,9 @@ class Coordinator:
             reporter.first_used_tokens[account.store_id] = request.token_hash
 
     def _answer_request(self, request: StoreRequest, respond: Respond) -> None:
+        if self._must_defer(request):
+            self.group_commit.enqueue(None, functools.partial(self._finish_request, request, respond))
+            return
         response = answer_request(self._machine.state, request, self._witness_key)
         if response is None:  # The state had been stale when the request arrived.
             self.group_commit.enqueue(request.command, functools.partial(self._finish_request, request, respond))

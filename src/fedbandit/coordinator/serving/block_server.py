@@ -28,6 +28,7 @@ from fedbandit.coordinator.serving.block_messages import (
     SharedView,
 )
 from fedbandit.coordinator.serving.held_downloads import build_ticket, complete_ticket
+from fedbandit.coordinator.serving.round_budget import RoundBudget
 from fedbandit.coordinator.serving.store_api import StoreRequest
 from fedbandit.coordinator.serving.witnesses import describe_rollback
 from fedbandit.coordinator.state import upload_blocks
@@ -74,7 +75,7 @@ class BlockRound:
             yield from self._build_merges(state, indexes, take_records(rows, indexes), is_accepted[indexes])
 
     def build_replies(
-        self, state: CoordinatorState, witness_key: bytes, contacts: ContactRecorder
+        self, state: CoordinatorState, witness_key: bytes, contacts: ContactRecorder, budget: RoundBudget | None = None
     ) -> Iterator[tuple[ReplyBlock, int]]:
         """Yield each block's reply, and how many of its requests get a view or a grant."""
         requests, kinds = self._requests, self._requests["kind"]
@@ -87,7 +88,8 @@ class BlockRound:
         view_indexes = replies["view_index"]
         view_indexes[:] = np.where(is_answered, NO_VIEW, DECLINED)
         indexes = np.flatnonzero(is_answered & (kinds != RESERVE))
-        views, view_indexes[indexes] = self._build_views(state, indexes, rows["audience_index"][indexes], contacts)
+        audience_indexes = rows["audience_index"][indexes]
+        views, view_indexes[indexes] = self._build_views(state, indexes, audience_indexes, contacts, budget)
         end = 0
         for block in self.blocks:
             start, end = end, end + len(block.store_ids)
@@ -137,9 +139,14 @@ class BlockRound:
             yield MergeBlock(self.epoch, state.offer_archive.freed_count, records.tobytes(), offers.tobytes())
 
     def _build_views(
-        self, state: CoordinatorState, indexes: IndexArray, audience_indexes: IndexArray, contacts: ContactRecorder
+        self,
+        state: CoordinatorState,
+        indexes: IndexArray,
+        audience_indexes: IndexArray,
+        contacts: ContactRecorder,
+        budget: RoundBudget | None,
     ) -> tuple[list[SharedView], IndexArray]:
-        """Return the views for the requests at `indexes`, and each one's index among them. Record their contacts."""
+        """Return the views for the requests at `indexes`, and each one's view index. Record their contacts."""
         if not len(indexes):
             return [], indexes
         numbers: dict[bytes, int] = {}
@@ -149,15 +156,22 @@ class BlockRound:
         keys = np.array(group_numbers)[(self._requests["group_index"] + offsets)[indexes]] << 32 | audience_indexes
         keys, first_indexes, view_indexes = np.unique(keys, return_index=True, return_inverse=True)
         groups, store_indexes = [decode_message(group, StoreRequest) for group in numbers], self._store_indexes[indexes]
-        views, update_indexes = [], []
+        views: list[SharedView] = []
+        update_indexes, built_indexes = [], []
         for key, store_index in zip(keys.tolist(), store_indexes[first_indexes].tolist(), strict=True):
             account, request = state.accounts.settings[store_index], groups[key >> 32]
+            assert request.known is not None
+            if budget is not None and budget.must_defer(state, account, request.known):
+                built_indexes.append(DECLINED)
+                update_indexes.append(-1)
+                continue
+            built_indexes.append(len(views))
             views.append(_build_shared_view(state, account, request))
             update = store_api.build_contact_update(state, account, request, is_served=True)
             update_indexes.append(-1 if update is None else contacts.add_update(state, update))
         updates = np.array(update_indexes)[view_indexes]
         contacts.add_contacts(store_indexes[updates >= 0], updates[updates >= 0])
-        return views, view_indexes
+        return views, np.array(built_indexes)[view_indexes]
 
 
 def _look_up(numbers: dict[str, int], id_lists: list[list[str]]) -> IndexArray:
@@ -197,7 +211,9 @@ class BlockServer:
         contacts: ContactRecorder,
         response_counts: Counter[int],
         build_unavailable_response: Callable[[], Response],
+        budget: RoundBudget | None = None,
     ) -> None:
+        self._budget = budget
         self._build_unavailable_response = build_unavailable_response
         self._group_commit = group_commit
         self._machine = group_commit.replicated.machine
@@ -235,7 +251,7 @@ class BlockServer:
             for block, respond in zip(block_round.blocks, callbacks, strict=True):
                 self.refuse_block(block, respond)
             return
-        replies = block_round.build_replies(state, self._witness_key, self._contacts)
+        replies = block_round.build_replies(state, self._witness_key, self._contacts, self._budget)
         for respond, (reply, answered_count) in zip(callbacks, replies, strict=True):
             self._response_counts[200] += answered_count
             respond(Response(TICKET_STATUS, encode_message(reply)))

@@ -74,6 +74,17 @@ class SectionCache:
                 self._cache.start_generation()
             self._cache.reserved_bytes += RESERVED_COPY_COUNT * sum(map(len, catalogue.list_items()))
 
+    def is_prepared(self, known: KnownSections, catalogue: StoreCatalogue) -> bool:
+        """Return whether a reply to `known` needs neither a hash of `catalogue` nor a new patch."""
+        is_whole = known.catalogue_format == WHOLE_CATALOGUE_FORMAT
+        if "tag" not in vars(catalogue) or (is_whole and "format_1_tag" not in vars(catalogue)):
+            return False
+        if is_whole or known.catalogue_tag == catalogue.tag:
+            return True
+        base = self._bases.find_catalogue(known.catalogue_tag)
+        keys = ("patch", base and base.tag, catalogue.tag), ("begun", known.patch_tag)
+        return any(self._cache.find_value(key) is not None for key in keys)
+
     def convert_model(self, model: Section, known: KnownSections) -> Section:
         """A store that cannot decode `model` gets only its format version, reports that, and learns alone."""
         if (model_format := _read_model_format(model)) <= known.model_format:

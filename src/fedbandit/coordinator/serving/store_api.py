@@ -309,6 +309,10 @@ def has_current_catalogue(state: CoordinatorState, audience: Audience | Account,
     return known.catalogue_tag == get_catalogue_tag(get_catalogue(state, audience), known)
 
 
+def has_prepared_sections(state: CoordinatorState, account: Account, known: KnownSections) -> bool:
+    return _section_cache.is_prepared(known, state.get_store_catalogue(account))
+
+
 def get_model(state: CoordinatorState, audience: Audience | Account, known: KnownSections) -> Section:
     if audience.is_holdout:
         return EMPTY_SECTION

@@ -14,6 +14,8 @@ from fedbandit.learning.estimation.fit import Fit
 
 _LOGISTIC_SCALE = 0.55  # At which a logistic distribution has the variance 1.
 _LEVEL_COUNT = 32
+MAX_PART_CELL_COUNT = 20_000
+"""Of segments times offers. With all 256 segments and 10,000 offers at once, the arrays by level would take 4 GB."""
 MATCHED_SHARE = 0.7
 """Of the variance between customers. Levels cut off its tails, which a logistic distribution has."""
 _EXPLOITED_SPREAD_SHARE = 1 / 3
@@ -53,22 +55,40 @@ def summarize_revenue(
     spread, error = fit.structure.spread, fit.paths.offer_variance + fit.paths.segment_variance
     scale = _LOGISTIC_SCALE * np.sqrt(spread + error + matched_variance + constants.CELL_VARIANCE)
     levels = _create_levels(log_revenue, presence, float(scale.max(where=presence > 0, initial=0.01)))
-    lowest, steps = np.exp(levels[0]), np.exp(levels) * (levels[1] - levels[0])
+    # Stores cannot use the chain's errors, and they find only a part of their own differences.
+    own_scale = _LOGISTIC_SCALE * np.sqrt(_EXPLOITED_SPREAD_SHARE * spread + matched_variance + constants.CELL_VARIANCE)
+    arrays = np.broadcast_arrays(revenue, log_revenue, presence, scale, own_scale)
+    step = max(1, MAX_PART_CELL_COUNT // revenue.shape[1])
+    parts = (
+        _integrate_levels(levels[:, start : start + step], *(each[start : start + step] for each in arrays))
+        for start in range(0, len(revenue), step)
+    )
+    best_revenue, shortfall, density = map(np.concatenate, zip(*parts, strict=True))
+    regret = eligible_shares * (shortfall + constants.MIN_COST_SHARE * best_revenue)
+    density /= best_revenue * (1 + matched_variance)  # A store then learns more offers' means by itself.
+    return RevenueSummary(checkouts_per_s[:, None], best_revenue, revenue, regret, density)
 
+
+def _integrate_levels(
+    levels: FloatArray,
+    revenue: FloatArray,
+    log_revenue: FloatArray,
+    presence: FloatArray,
+    scale: FloatArray,
+    own_scale: FloatArray,
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return the best revenue, each offer's shortfall and its density of ties, for some segments."""
+    lowest, steps = np.exp(levels[0]), np.exp(levels) * (levels[1] - levels[0])
     above, none_above = _compare_offers(levels, log_revenue, scale, presence)
     hazards = presence * above * (1 - above) / (scale * (1 - presence * above))
     other_hazards = np.maximum(hazards.sum(axis=2, keepdims=True) - hazards, 0.0)
     density = (hazards * other_hazards * none_above * steps).sum(axis=0)
 
-    # Stores cannot use the chain's errors, and they find only a part of their own differences.
-    scale = _LOGISTIC_SCALE * np.sqrt(_EXPLOITED_SPREAD_SHARE * spread + matched_variance + constants.CELL_VARIANCE)
-    above, none_above = _compare_offers(levels, log_revenue, scale, presence)
+    above, none_above = _compare_offers(levels, log_revenue, own_scale, presence)
     best_revenue = ((1 - none_above) * steps).sum(axis=0) + lowest * (1 - none_above[0]) + 1e-30
     shortfall = ((1 - none_above / (1 - presence * above)) * (1 - above) * steps).sum(axis=0)
     shortfall += np.maximum(lowest - revenue, 0.0) * (1 - none_above[0])
-    regret = eligible_shares * (shortfall + constants.MIN_COST_SHARE * best_revenue)
-    density /= best_revenue * (1 + matched_variance)  # A store then learns more offers' means by itself.
-    return RevenueSummary(checkouts_per_s[:, None], best_revenue, revenue, regret, density)
+    return best_revenue, shortfall, density
 
 
 def _create_levels(log_revenue: FloatArray, presence: FloatArray, scale: float) -> FloatArray:
