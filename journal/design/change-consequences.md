@@ -22,4 +22,7 @@ over an hour back needs it too: a mistyped month would stop every offer, and "no
 
 `--retire-missing` stays one step, unless the file starts none of its offers now. That is next week's flyer, which would leave the stores without offers until then.
 
+An import of stores is checked too, because a renamed segment or an emptied column of tags stops offers in the same way. Above 25,000 stores it is applied in parts, so the refusal
+can come with the last part.
+
 A first version reported an offer that ends before the next campaign's start as "outside the new dates", with a remedy that did not help. A future start now takes precedence.

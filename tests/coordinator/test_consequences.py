@@ -45,6 +45,11 @@ def import_offers(*offers, **fields):
     return changes.UpsertOffers(offers, **{"copied_fields": FILE_FIELDS} | fields)
 
 
+def import_store(store_id, segment, **fields):
+    profiles = {store_id: replace(PROFILES[store_id], **fields)} if fields else {}
+    return changes.UpsertStores((changes.Enrolment(store_id, segment, None, None),), profiles)
+
+
 def list_served_pairs(state, time_s):
     return {
         (store_id, offer.offer_id)
@@ -77,6 +82,8 @@ UNDATED = Offer("tea", end_s=NOW_S + 4 * DAY_S)
         (RUNNING, changes.SetCampaign(NOW_S + 4 * DAY_S, None, True), "before the campaign's new start"),
         (RUNNING, changes.SetCampaign(0.0, NOW_S - 9 * DAY_S, True), "end has passed"),
         (create_offer(4, 11), changes.SetCampaign(0.0, NOW_S + DAY_S, True), "outside its new dates"),
+        (replace(RUNNING, segments=("rural",)), import_store("c", "country"), "lose their last store"),
+        (replace(RUNNING, tags=("deli",)), import_store("a", "city", tags=()), "lose their last store"),
     ],
 )
 def test_harmful_change_is_refused_with_its_offers(listed, change, expected):
@@ -108,6 +115,9 @@ def test_harmful_change_is_refused_with_its_offers(listed, change, expected):
         (create_offer(-10, -3), import_offers(create_offer(4, 11))),
         (create_offer(-10, -3), import_offers(create_offer(-10, -3, name="Corrected"))),
         (replace(RUNNING, is_paused=True), import_offers(replace(RUNNING, is_paused=True, name="Corrected"))),
+        (replace(RUNNING, tags=("deli", "fuel")), import_store("a", "city", tags=())),
+        (replace(RUNNING, tags=("deli",)), import_store("a", "town")),
+        (create_offer(-10, -3, tags=("deli",)), import_store("a", "city", tags=())),
         (RUNNING, changes.SetCampaign(0.0, NOW_S + DAY_S, True)),
         (RUNNING, changes.SetCampaign(0.0, NOW_S - 1, True)),
         (RUNNING, changes.SetCampaign(NOW_S + 10, NOW_S + 90 * DAY_S, True)),

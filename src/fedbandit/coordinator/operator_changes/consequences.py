@@ -16,6 +16,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import Change, Consequence
 from fedbandit.coordinator.operator_changes.offer_consequences import list_offer_consequences
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
+from fedbandit.coordinator.operator_changes.store_consequences import list_store_consequences
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError
@@ -27,6 +28,7 @@ Confirmation = bool | str
 
 _CHECKS: list[ConsequenceCheck] = [
     list_offer_consequences,
+    list_store_consequences,
     list_holdout_consequences,
     list_cap_consequences,
 ]
