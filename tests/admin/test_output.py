@@ -75,7 +75,7 @@ def test_import_that_the_cluster_refuses_prints_only_its_error(chain, monkeypatc
     def refuse_change(*_arguments, **_options):
         raise RefusedError(Refusal(RefusalCode.MALFORMED, "refused"))
 
-    for name in ("submit_change", "submit_command"):
+    for name in ("preview_change", "submit_command"):
         monkeypatch.setattr(AdminClient, name, refuse_change)
     path = chain.write_file("stores.csv", "store_id,segment\n004,city\n")
     for options in ([], ["--dry-run"]):
