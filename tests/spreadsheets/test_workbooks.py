@@ -84,7 +84,18 @@ def to_time_s(*parts):
         ("start", "1 Feb 2027", "start_s", to_time_s(2027, 2, 1)),
         ("end", Styled(date(2027, 2, 1), "[$-th-TH]d mmm"), "end_s", to_time_s(2027, 2, 2)),
         ("end", Styled(date(2027, 2, 1), "d/m/yy HH:MM"), "end_s", to_time_s(2027, 2, 1)),
-        ("end", Styled(datetime(2027, 2, 1, 17, 59, 59, 999_000), "d/m/yy"), "end_s", to_time_s(2027, 2, 1, 18)),
+        ("end", Styled(datetime(2027, 2, 1, 17, 59, 59, 999_000), "d h:mm"), "end_s", to_time_s(2027, 2, 1, 18)),
+        ("end", Styled(datetime(2027, 2, 1, 5), "d/m/yy"), "end_s", to_time_s(2027, 2, 2)),
+        ("end", Styled(datetime(2027, 2, 1, 5), 'd/m/yy "h";h:mm'), "end_s", to_time_s(2027, 2, 2)),
+        ("start", Styled(datetime(2027, 2, 1, 23), "d/m/yy"), "start_s", to_time_s(2027, 2, 1)),
+        ("start", Styled(datetime(2027, 2, 1, 23, 59, 59, 999_000), "d/m/yy"), "start_s", to_time_s(2027, 2, 2)),
+        ("start", Styled(date(2027, 2, 1), "[<1]0.0;d/m/yy"), "start_s", to_time_s(2027, 2, 1)),
+        ("offer_id", Styled("007", '"SKU-"@'), "offer_id", "SKU-007"),
+        ("offer_id", Styled("007", "d/m/yy;@"), "offer_id", "007"),
+        ("offer_id", Styled(4006381333931, r"0_);[Red]\(0\)"), "offer_id", "4006381333931"),
+        ("offer_id", Styled(-7, "000"), "offer_id", "-007"),
+        ("name", Styled(0.2, "0.0%"), "name", "20.0%"),
+        ("payload", Styled(" a ", '_(* 0_);_(* (0);_(* "-"_);_(@_)'), "payload", " a "),
     ],
 )
 def test_cell_is_read_as_its_author_means_it(column, cell, field, expected):
@@ -100,6 +111,7 @@ def test_cell_is_read_as_its_author_means_it(column, cell, field, expected):
         ("value", Styled(date(2027, 5, 1), "d.m"), "was converted to a date"),
         ("outcome_window_s", Styled(time(2), "h:mm"), "was converted to a date or time"),
         ("store_ids", Styled(101102, "#,##0"), "is a number with the format '#,##0'"),
+        ("store_ids", Styled(101.102, "0"), "is a number with the format '0'"),
         ("value", "1.234", "is ambiguous"),
         ("value", Styled(0.2, "0%"), "is not a number"),
         ("value", Formula("=1/0", "#DIV/0!"), "is a spreadsheet error"),
@@ -253,9 +265,10 @@ def test_other_workbook_formats_are_named():
         archive.writestr("content.xml", "")
     with pytest.raises(InputError, match=r"an \.ods"):
         read_content(output.getvalue())
-    namespaces = b"schemas.openxmlformats.org/officeDocument/2006", b"purl.oclc.org/ooxml/officeDocument"
-    with pytest.raises(InputError, match='a "Strict Open XML" file'):
-        read_content(edit_part(write_workbook([HEADER, ROW]), "xl/workbook.xml", lambda xml: xml.replace(*namespaces)))
+    with pytest.raises(InputError, match=r"\.xlsb"):
+        read_content(
+            edit_part(write_workbook([HEADER, ROW]), "_rels/.rels", lambda xml: xml.replace(b"k.xml", b"k.bin"))
+        )
 
 
 @settings(max_examples=30)

@@ -9,6 +9,7 @@ from fedbandit.spreadsheets.number_cells import GENERIC_CURRENCY_SIGN
 
 FORMAT_LITERAL = re.compile(r'"[^"]*"|\[[^\]]*\]|[\\_*].')
 _SECTION_SEPARATOR = re.compile(f"{FORMAT_LITERAL.pattern}|(;)")
+_TEXT_SECTION = re.compile("@".join([f"((?:{FORMAT_LITERAL.pattern}|[-+$():/ ])*)"] * 2))
 _CONDITION = re.compile(r"\[(<=|>=|<>|<|>|=) *(-?\d{1,30}(?:\.\d{1,30})?)\]")
 _COMPARISONS = {
     "<=": operator.le,
@@ -33,10 +34,22 @@ _MULTIPLIERS = {
 """By the number of scaling commas, the words that make up for them."""
 
 
-def select_section(number_format: str, number: Decimal) -> str:
-    """Return the part of `number_format` that displays `number`."""
+def _split_sections(number_format: str) -> list[str]:
     ends = [match.start() for match in _SECTION_SEPARATOR.finditer(number_format) if match[1]]
-    sections = [number_format[start + 1 : end] for start, end in zip([-1, *ends], [*ends, None], strict=True)][:3]
+    return [number_format[start + 1 : end] for start, end in zip([-1, *ends], [*ends, None], strict=True)]
+
+
+def apply_text_format(number_format: str, text: str) -> str:
+    """Return `text` with the literals that the last section displays around its only placeholder, as `"SKU-"@` does."""
+    if "@" not in number_format or not (match := _TEXT_SECTION.fullmatch(_split_sections(number_format)[-1])):
+        return text
+    prefix, suffix = ("".join(map("".join, _TOKEN.findall(literals))) for literals in match.groups())
+    return prefix.lstrip() + text + suffix.rstrip()
+
+
+def select_section(number_format: str, number: Decimal | float) -> str:
+    """Return the part of `number_format` that displays `number`."""
+    sections = _split_sections(number_format)[:3]
     conditions = list(map(_CONDITION.search, sections))
     if not any(conditions):
         index = 0 if number > 0 else 1 if number < 0 else 2

@@ -1,71 +1,30 @@
-"""Reads the cells of an XLSX file with openpyxl.
+"""Lists the worksheets of an XLSX file, and reads their rows.
 
-Invariant: at most `MAX_UNPACKED_BYTES` are decompressed, whatever sizes the archive declares, and no work depends on
-the coordinates of a cell or the area of a range.
+Invariant: no work depends on the coordinates of a cell or the area of a range.
 
-It uses openpyxl's private parser of worksheets. The public read-only mode hides merged ranges and formulas without a
-result, and the other mode allocates every cell of a merged range.
+Only what determines a cell's text is parsed. openpyxl's loader also validates fonts, fills and print settings, and
+refuses valid files for them. It also hides formulas without a result, and corrupts escaped text.
 """
 
 import bisect
 import contextlib
-import io
-import re
-import warnings
-import zipfile
-from collections.abc import Iterator
-from typing import Any, NamedTuple
+from collections.abc import Iterator, Sequence
+from xml.etree.ElementTree import Element
 
-import openpyxl
-from openpyxl.cell.read_only import ReadOnlyCell
-from openpyxl.styles.numbers import BUILTIN_FORMATS
-from openpyxl.worksheet._reader import FORMULA_TAG, WorkSheetParser
+from openpyxl.utils.cell import coordinate_to_tuple
+from openpyxl.worksheet.cell_range import CellRange
 
 from fedbandit.protocol.errors import InputError
 from fedbandit.spreadsheets.table import ZIP_SIGNATURE, UploadedFile
+from fedbandit.spreadsheets.workbooks.cells import Cell, CellParser, decode_text
+from fedbandit.spreadsheets.workbooks.package import MAX_PART_COUNT, Package, get_local_name
 
-MAX_UNPACKED_BYTES = 32 * 1024 * 1024
-"""10,000 offers with every column take about 12 MiB."""
-MAX_COMPRESSION_RATIO = 100
-"""Above `MIN_RATIO_BYTES`. Sheets compress by a factor of 5 to 20."""
-MIN_RATIO_BYTES = 1024 * 1024
-MAX_TAG_COUNT = 1_500_000
-"""A cell has about four, and each takes up to 10 µs to parse."""
-MAX_PART_COUNT = 1_000
 MAX_MERGED_CELL_COUNT = 1_000_000
 
-_WORKBOOK_PART = "xl/workbook.xml"
-_CORRECTED_FORMATS = {BUILTIN_FORMATS[44]: r'_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)'}
-"""openpyxl's text of the built-in accounting format lacks the semicolons between its sections."""
-_NEEDS_CALCULATION = re.compile(rb"fullCalcOnLoad=[\"'](1|true)")
-_SIZE_ADVICE = "copy the rows to a new workbook, or save them as CSV"
 _SAVE_ADVICE = 'save it as "Excel Workbook (.xlsx)" without a password, or as "CSV UTF-8"'
-
-
-class Cell(NamedTuple):
-    value: Any
-    number_format: str = "General"
-    is_error: bool = False
-    is_uncalculated: bool = False
-    column_count: int = 1
-    """Above 1 if it is merged with the cells to its right."""
-
 
 Rows = dict[int, dict[int, Cell]]
 """The cells that are not empty, by row number and by column index from 0."""
-
-
-class _SheetParser(WorkSheetParser):
-    has_placeholders = False
-    """Whether the writer asks for a calculation at the next load. XlsxWriter then stores 0 as each formula's result."""
-
-    def parse_cell(self, element: Any) -> Any:
-        cell: Any = super().parse_cell(element)
-        lacks_result = cell["value"] is None and cell["data_type"] != "s" and element.get("t") != "str"
-        is_placeholder = self.has_placeholders and cell["value"] is not None and element.findtext("{*}v") == "0"
-        if (lacks_result or is_placeholder) and (formula := element.find(FORMULA_TAG)) is not None:
-            return cell | {"value": f"={formula.text or ''}", "data_type": "f"}
-        return cell
 
 
 class Workbook:
@@ -73,86 +32,89 @@ class Workbook:
         self._file = file
         if not file.content.startswith(ZIP_SIGNATURE):
             raise InputError(f"{file}: an .xls file, or a workbook with a password; {_SAVE_ADVICE}")
+        self._part_names: dict[str, str] = {}
+        self.visible_names: list[str] = []
         with self._convert_errors():
-            unpacked, self._has_placeholders = _unpack_archive(file)
-            self._workbook: Any = openpyxl.load_workbook(unpacked, read_only=True, keep_links=False)
-        self.sheet_names: list[str] = [each.title for each in self._workbook.worksheets]
+            self._package = package = Package(file)
+            part_name = dict(package.read_relationships("").values()).get("officeDocument")
+            if part_name is None or part_name.endswith(".bin"):
+                raise InputError(f"{file}: an .ods, .xlsb or other archive, not an XLSX file; {_SAVE_ADVICE}")
+            workbook, relationships = package.parse_part(part_name), package.read_relationships(part_name)
+            part_names = dict(relationships.values())
+            strings, styles = (package.parse_part(part_names.get(kind)) for kind in ("sharedStrings", "styles"))
+            self._cell_parser = CellParser(workbook, strings, styles)
+            for sheet in workbook.iterfind("{*}sheets/{*}sheet"):
+                # The sheet of a macro module has no relationship.
+                relationship_id = next((value for key, value in sheet.items() if key.endswith("}id")), "")
+                if relationship_id and relationships[relationship_id].kind == "worksheet":
+                    self._add_sheet(sheet, relationships[relationship_id].part_name)
+        self.sheet_names = list(self._part_names)
         if not self.sheet_names:
-            raise InputError(f'{file}: a "Strict Open XML" file, or one without a worksheet; {_SAVE_ADVICE}')
-        self.visible_names = [each.title for each in self._workbook.worksheets if each.sheet_state == "visible"]
+            raise InputError(f"{file}: it has no worksheet; {_SAVE_ADVICE}")
+
+    def _add_sheet(self, sheet: Element, part_name: str) -> None:
+        name = decode_text(sheet.attrib["name"])
+        if name in self._part_names or part_name in self._part_names.values():
+            raise ValueError(f"sheet {name} has the name or the part of another sheet")
+        if len(self._part_names) == MAX_PART_COUNT:
+            raise InputError(f"{self._file}: more than the limit of {MAX_PART_COUNT:,} sheets")
+        self._part_names[name] = part_name
+        if sheet.get("state") not in ("hidden", "veryHidden"):
+            self.visible_names.append(name)
 
     def read_rows(self, sheet_name: str, max_row_count: int) -> Rows:
         """Return the first `max_row_count` rows that are not empty, with the cells that a vertical merge covers."""
-        workbook, rows = self._workbook, Rows()
-        sheet = workbook[sheet_name]
-        with self._convert_errors(), sheet._get_source() as source:
-            formats = workbook._date_formats, workbook._timedelta_formats
-            parser = _SheetParser(source, sheet._shared_strings, True, workbook.epoch, *formats)
-            parser.has_placeholders = self._has_placeholders
-            for row_number, cells in parser.parse():
-                if row := {each["column"] - 1: _convert_cell(sheet, each) for each in cells if _has_value(each)}:
-                    rows.setdefault(row_number, {}).update(row)
-                if len(rows) == max_row_count:
-                    break
-            self._fill_merged_cells(rows, parser.merged_cells.mergeCell if parser.merged_cells else ())
-        return dict(sorted(rows.items()))
+        rows, row_number = Rows(), 0
+        ranges: list[CellRange] = []
+        with self._convert_errors():
+            for element in self._package.iterate_elements(self._part_names[sheet_name]):
+                if (name := get_local_name(element)) == "mergeCell":
+                    ranges.append(CellRange(element.attrib["ref"]))
+                elif name == "row":
+                    row_number = self._add_row(rows, ranges, element, int(float(element.get("r", row_number + 1))))
+                    element.clear()
+                    if len(rows) >= max_row_count:
+                        return dict(sorted(rows.items()))
+            self._fill_merged_cells(rows, ranges)
+        return {number: row for number, row in sorted(rows.items()) if row}
 
-    def _fill_merged_cells(self, rows: Rows, ranges: Any) -> None:
+    def _add_row(self, rows: Rows, ranges: list[CellRange], row: Element, row_number: int) -> int:
+        """Return the row's number. Append the range of each uncalculated array formula, whose cells are all unknown."""
+        column_number = 0
+        for element in row.iterfind("{*}c"):
+            reference = element.get("r")
+            row_number, column_number = coordinate_to_tuple(reference) if reference else (row_number, column_number + 1)
+            if (cell := self._cell_parser.parse_cell(element)) is None:
+                continue
+            rows.setdefault(row_number, {})[column_number - 1] = cell
+            if cell.is_uncalculated:
+                formulas = (each for each in element.iterfind("{*}f[@ref]") if each.get("t") in ("array", "dataTable"))
+                ranges += (CellRange(each.attrib["ref"]) for each in formulas)
+        return row_number
+
+    def _fill_merged_cells(self, rows: Rows, ranges: Sequence[CellRange]) -> None:
+        """Give each row of a range its first cell. A value that the range covers is not displayed, and is dropped."""
         row_numbers, cell_count = sorted(rows), 0
         for each in ranges:
-            start, end = bisect.bisect_right(row_numbers, each.min_row), bisect.bisect_right(row_numbers, each.max_row)
-            if (cell_count := cell_count + end - start) > MAX_MERGED_CELL_COUNT:
-                raise InputError(f"{self._file}: more than the limit of {MAX_MERGED_CELL_COUNT:,} merged cells")
-            if (cell := rows.get(each.min_row, {}).get(each.min_col - 1)) is not None:
-                cell = cell._replace(column_count=each.max_col - each.min_col + 1)
-                for row_number in [each.min_row, *row_numbers[start:end]]:
-                    rows[row_number][each.min_col - 1] = cell
+            start, end = bisect.bisect_left(row_numbers, each.min_row), bisect.bisect_right(row_numbers, each.max_row)
+            indexes = range(each.min_col - 1, each.max_col)
+            cell = rows.get(each.min_row, {}).get(indexes.start)
+            for row in (rows[row_number] for row_number in row_numbers[start:end]):
+                candidates = indexes if len(indexes) <= len(row) else list(row)
+                if (cell_count := cell_count + max(len(candidates), 1)) > MAX_MERGED_CELL_COUNT:
+                    raise InputError(f"{self._file}: more than the limit of {MAX_MERGED_CELL_COUNT:,} merged cells")
+                for index in filter(indexes.__contains__, candidates):
+                    row.pop(index, None)
+                if cell is not None:
+                    row[indexes.start] = cell._replace(column_count=len(indexes))
 
     @contextlib.contextmanager
     def _convert_errors(self) -> Iterator[None]:
-        """openpyxl raises many built-in exceptions for a damaged file, and warns of features that it cannot write."""
+        """The parsers of the archive, the XML and the values raise many built-in exceptions for a damaged file."""
         try:
-            with warnings.catch_warnings(action="ignore"):
-                yield
+            yield
         except InputError:
             raise
         except Exception as error:
             cause = error.__cause__ or error
             raise InputError(f"{self._file}: not a valid XLSX file ({cause!r:.200}); {_SAVE_ADVICE}") from error
-
-
-def _unpack_archive(file: UploadedFile) -> tuple[io.BytesIO, bool]:
-    """Return an uncompressed copy, and whether it needs a calculation. `ZipFile.read` ignores the declared size."""
-    unpacked, tag_count = io.BytesIO(), 0
-    with zipfile.ZipFile(io.BytesIO(file.content)) as source, zipfile.ZipFile(unpacked, "w") as target:
-        parts = source.infolist()
-        byte_count = sum(each.file_size for each in parts)
-        if byte_count > min(MAX_UNPACKED_BYTES, max(MIN_RATIO_BYTES, MAX_COMPRESSION_RATIO * len(file.content))):
-            raise InputError(
-                f"{file}: it unpacks to {byte_count:,} bytes, and the limits are {MAX_UNPACKED_BYTES:,} bytes and "
-                f"{MAX_COMPRESSION_RATIO} times its size; {_SIZE_ADVICE}"
-            )
-        if len(parts) > MAX_PART_COUNT:
-            raise InputError(f"{file}: more than the limit of {MAX_PART_COUNT:,} parts; {_SIZE_ADVICE}")
-        if _WORKBOOK_PART not in source.namelist():
-            raise InputError(f"{file}: an .ods, .xlsb or other archive, not an XLSX file; {_SAVE_ADVICE}")
-        for part in parts:
-            if part.compress_type not in (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED):
-                raise zipfile.BadZipFile(f"compression method {part.compress_type}")
-            with source.open(part) as stream:
-                target.writestr(part.filename, content := stream.read(part.file_size))
-            if (tag_count := tag_count + content.count(b"<")) > MAX_TAG_COUNT:
-                raise InputError(f"{file}: more than the limit of {MAX_TAG_COUNT:,} XML tags; {_SIZE_ADVICE}")
-        needs_calculation = _NEEDS_CALCULATION.search(target.read(_WORKBOOK_PART)) is not None
-    return unpacked, needs_calculation
-
-
-def _has_value(cell: Any) -> bool:
-    return cell["value"] is not None and not (isinstance(cell["value"], str) and not cell["value"].strip())
-
-
-def _convert_cell(sheet: Any, cell: Any) -> Cell:
-    if isinstance(cell["value"], str):
-        return Cell(cell["value"], is_error=cell["data_type"] == "e", is_uncalculated=cell["data_type"] == "f")
-    number_format = ReadOnlyCell(sheet, **cell).number_format or "General"
-    return Cell(cell["value"], _CORRECTED_FORMATS.get(number_format, number_format))

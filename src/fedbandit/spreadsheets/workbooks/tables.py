@@ -1,5 +1,6 @@
 """Finds the sheet and the header of a table in a workbook, and returns the rows as `table.read_table` does."""
 
+import logging
 from collections.abc import Iterator, Sequence
 
 from openpyxl.utils import get_column_letter
@@ -17,8 +18,16 @@ from fedbandit.spreadsheets.table import (
     locate_row,
     map_columns,
 )
-from fedbandit.spreadsheets.workbooks.cell_texts import format_cell, format_covered_cell
-from fedbandit.spreadsheets.workbooks.sheets import Cell, Rows, Workbook
+from fedbandit.spreadsheets.workbooks.cell_texts import (
+    UNCALCULATED_REASON,
+    describe_hidden_date_part,
+    format_cell,
+    format_covered_cell,
+)
+from fedbandit.spreadsheets.workbooks.cells import Cell
+from fedbandit.spreadsheets.workbooks.sheets import Rows, Workbook
+
+logger = logging.getLogger(__name__)
 
 MAX_COLUMN_COUNT = 256
 MAX_SKIPPED_ROW_COUNT = 1_000
@@ -35,18 +44,24 @@ def read_workbook_table(
     workbook = Workbook(file)
     sheet, header_number = _find_table(file, workbook, columns, sheet_name)
     rows = workbook.read_rows(sheet.name, read_count := max_row_count + MAX_SKIPPED_ROW_COUNT)
-    if len(rows) == read_count:
+    if len(rows) >= read_count:
         raise InputError(f"{sheet}: more than the limit of {max_row_count:,} rows")
-    header = _format_titles(rows[header_number])
+    titles = rows.get(header_number, {})
+    for index in (index for index, cell in titles.items() if cell.is_uncalculated):
+        raise InputError(
+            f"{locate_row(sheet, header_number)}: the title of column {_name_column(index)} {UNCALCULATED_REASON}"
+        )
+    header = _format_titles(titles)
     table, used = create_table(sheet, header_number, header, columns)
     table.ignored_sheets = [name for name in workbook.visible_names if name != sheet.name and sheet_name is None]
     columns_by_index = {used[column.name]: column for column in columns if column.name in used}
+    covered_indexes = {each for index in used.values() for each in range(index + 1, index + titles[index].column_count)}
 
     def format_row(row: dict[int, Cell]) -> list[str]:
         cells = [""] * len(header)
         for index, cell in row.items():
             for covered_index in range(index + 1, min(index + cell.column_count, len(header))):
-                cells[covered_index] = format_covered_cell(_name_column(index))
+                cells[covered_index] = format_covered_cell(cell, _name_column(index))
             if index < len(header):
                 cells[index] = format_cell(cell, columns_by_index.get(index, _TEXT_COLUMN))
         return cells
@@ -56,20 +71,35 @@ def read_workbook_table(
 
     def iterate_records() -> Iterator[tuple[int, list[str]]]:
         for row_number, row in rows.items():
-            if row_number > header_number and max(row) >= len(header):
+            if row_number <= header_number:
+                continue
+            for index in (index for index in row if index >= len(header) or index in covered_indexes):
                 raise InputError(
-                    f"{locate_row(sheet, row_number)}: column {_name_column(max(row))} has a value, but no title; "
-                    f"give it a title in row {header_number}, or delete the value"
+                    f"{locate_row(sheet, row_number)}: column {_name_column(index)} has a value, but no title; "
+                    f"give it a title of its own in row {header_number}, or delete the value"
                 )
-            if row_number > header_number:
-                yield row_number, format_row(row)
+            yield row_number, format_row(row)
 
     table.rows_above_header = [build_row(each, format_row(row)) for each, row in rows.items() if each < header_number]
     for record in filter_data_records(sheet, iterate_records(), header, columns):
         table.add_row(build_row(*record), max_row_count)
     if not table.rows:
         raise InputError(f"{sheet}: no rows below the header in row {header_number}")
+    for index, column in columns_by_index.items():
+        if column.is_date:
+            _warn_of_hidden_date_parts(
+                table, column, {number: row[index] for number, row in rows.items() if index in row}
+            )
     return table
+
+
+def _warn_of_hidden_date_parts(table: Table, column: Column, cells: dict[int, Cell]) -> None:
+    """`cells` are those of `column`, by row number."""
+    warnings = [(number, warning) for number, cell in cells.items() if (warning := describe_hidden_date_part(cell))]
+    if warnings:
+        (row_number, warning), *others = warnings
+        suffix = f" (and {len(others):,} more in this column)" if others else ""
+        logger.warning("%s: %s %s%s", locate_row(table.path, row_number), column.name, warning, suffix)
 
 
 def _find_table(
