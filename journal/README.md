@@ -97,6 +97,8 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Stores and operators
 
+- [Two histories of one epoch](design/forked-histories.md)
+- [Every secret, and who can read it](design/secrets.md)
 - [Workbooks, settings forms and the pages of the stores](design/console-pages.md)
 - [Holdouts on the pages, and results over time](design/holdouts-and-trends.md)
 - [Recorded results](design/recorded-results.md)

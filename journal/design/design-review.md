@@ -225,7 +225,7 @@ Not changed:
 | A slow disk under gevent | Decisions are delayed | SQLite's calls block every greenlet |
 | The logs, `changes.sqlite` and the replicas' `settings.backup` are all lost | Changes after the time that the restore prints are undone, even a revocation | No copy has them |
 | A restore has lost every record of the grants to a store's running clone or file-system snapshot | The copy charges its customers again. So does a wiped store that `confirm-new` names, or that is imported with a `tokens.sqlite` that shows no file for it | It sees what an intact or new store sees |
-| Two such copies use the same sequence numbers | Both increments count for the first 32 numbers, and later ones are refused as `conflict`. If they share more, a second restore can skip one without an error | The state for each store is bounded |
+| Two such copies use the same sequence numbers | Both increments count for the first 32 numbers, and later ones are refused as `conflict`. | The state for each store is bounded |
 | The backup is older than the aggregator's retained batches (at least 400,000 offer entries) | Their totals return, but not their evidence | Keeping every batch needs unbounded state |
 | A single replica's clock is ahead by less than `max_downtime_days`, or jumps; two of three replicas have clocks that disagree | Offers start and end at the wrong time, and `status` warns, until `time correct`. A budget period that ended early stays ended, but the store's own still binds | One clock cannot see its error, and two cannot outvote each other |
 | A single replica's whole disk is an old copy | It serves until a store that has seen a later state connects, and then asks for a forced start. Stores of 0.3 do not reveal it | Only stores remember the later state |
@@ -233,12 +233,12 @@ Not changed:
 | A crash in the first start of a restored log | All replicas can wait. `status` says to repeat the restore, which loses nothing | The same |
 | A bit flips in the leader's database after its last check | A lagging replica can copy it. That replica detects it, and waits for an intact copy | etcd has no hook before the transfer |
 | Every disk's fsync takes 1.5 s | Uploads wait for up to 20 s, and from 2.5 s on until the disks recover. A higher `election_timeout_s` tolerates slower disks | Raft's timers expire |
-| A gateway's machine is compromised | Rotate its stores' tokens and the authority | It terminates TLS. Its token and a backup suffice to act as any store |
+| A gateway's machine is compromised | Rotate its stores' tokens and the authority | It terminates TLS |
 | The stores' addresses change | A connected store learns them within 15 minutes. It returns to a restarted server after about 80 minutes | They travel with the view |
 | All URLs that a store knows are retired before its next view | It needs a new `store.toml` | It knows three learned ones, the one of its last view, and those of its file |
 | A planned restart | The uploads of the server's last moment are refused, and repeated elsewhere within a second | A draining server has to stop at some time |
-| A replica has no quorum | It shows pages from its last state, also to a user who was removed since, and accepts no change | It cannot learn of the removal |
-| An editor makes 25,000 changes | They displace older entries of the audit trail, so export it. Changes of certificates and replicas are not in it | The trail is bounded, and records the log |
+| A replica has no quorum | It shows pages from its last state for 30 s, also to a user who was removed since, and accepts no change | It cannot learn of the removal |
+| An editor makes 25,000 changes | They displace the audit trail's entries from over 180 days ago, so export it. Changes of certificates and replicas are not in it | The trail is bounded, and records the log |
 | Another user imports many offers during an edit | The page can ask to repeat the edit | Conflicts are detected by 1,024 hashes of IDs |
 | No wait has reached the outcome window yet | Intervals are wide: with a 4-day delay and a 28-day window, about 30 times for two weeks, and then 5 times. Ranks within one window are unaffected | A later wave of redemptions cannot be excluded |
 | Stores are closed for days, or their reports are held back | An interval's lower limit can be near 0 until later rows arrive | That looks like a fall |

@@ -472,9 +472,9 @@ The checkers follow each state directory of a wiped, restored or cloned store (`
 
 | Excused | If |
 |---|---|
-| An acknowledged increment is missing | A restore lost it, and every directory that had sent it was deleted. Or its store never got the acknowledgement, and a copy has taken its sequence number |
+| An acknowledged increment is missing | A restore lost it, and every directory that had sent it was deleted. Or its store never got the acknowledgement, a copy has taken its sequence number, and it is masked or the store has restarted |
 | A sequence number or a budget is used twice | A restore lost one copy's grant, the other was running or is a snapshot, and no ledger showed it that grant. Or a copy uploads under its lost grant, before any reply of the new epoch |
-| A store has not charged a copy's increment | A restore lost it, and the store's budget renews. It then pays with a whole period |
+| A store has not charged a copy's increment | A restore lost it, and the store's budget renews. It must then seal a whole period later |
 | A granted increment is withheld | It never left the store, and a lower limit or another copy's charges may have overdrawn its budget |
 | A budget is reported as spent early | Both a copy and a restore came before, or by one increment that was pending in two copies |
 
