@@ -146,7 +146,7 @@ def test_valuable_offer_without_evidence_makes_no_gain_negative():
     assert chain.get_estimates()["cocoa"].rate is None and gain.gain_lower < gain.gain and gain.gain > 0
 
 
-def test_offer_that_returns_with_a_new_start_is_as_uncertain_as_one_that_was_not_measured():
+def test_offer_that_returns_with_a_new_start_is_less_certain_than_one_that_was_not_measured():
     chain = Chain(60)
     for _ in range(3):
         chain.run_day()
@@ -155,10 +155,49 @@ def test_offer_that_returns_with_a_new_start_is_as_uncertain_as_one_that_was_not
     chain.apply_change(changes.UpsertOffers((Offer("tea", start_s=chain.time_s),)))
     chain.run_estimator()
     tea = chain.get_estimates()["tea"]
-    assert (tea.rate_lower, tea.rate_upper) == pytest.approx((expected.rate_lower, expected.rate_upper), rel=0.02)
+    assert tea.rate_lower < expected.rate_lower and tea.rate_upper >= expected.rate_upper
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the model has no jump at an offer's return")
+@pytest.mark.parametrize("keeps_start", [False, True])
+@pytest.mark.parametrize("store_count", [0, 12, 100])
+def test_record_of_a_campaign_has_only_its_own_evidence(store_count, keeps_start):
+    chain = Chain(3)
+    for _ in range(3):
+        chain.run_day()
+    chain.apply_change(changes.SetCampaign(get_day_start_s(0 if keeps_start else 3), get_day_start_s(6), True))
+    chain.add_rows(3, RATES | {"tea": 0.04}, range(store_count), hour=1, decision_count=30)
+    chain.wait_days(4)
+    tea = chain.get_estimates(campaign=2)["tea"]
+    assert tea.rate is None if not store_count else tea.rate is None or tea.rate_lower < 0.04 < tea.rate_upper
+    assert store_count < 100 or tea.rate == pytest.approx(0.04, rel=0.5)
+    assert chain.get_estimates(campaign=1)["tea"].rate == pytest.approx(0.3, rel=0.1)
+
+
+def test_value_per_checkout_and_gain_count_only_the_eligible_customers():
+    chain = Chain(offers=[Offer("cocoa", value=20.0)])
+    chain.add_rows(0, RATES, decision_count=500)
+    rows = view_rows(chain.state.evidence)
+    for name in ("noised_count", "noised_sum"):
+        rows[name][rows["offer_number"] == chain.state.offer_numbers["cocoa"]] //= 5
+    del rows
+    chain.wait_days(1)
+    for query in {}, {"campaign": 1}:
+        cocoa = chain.get_estimates(**query)["cocoa"]
+        assert (cocoa.rate, cocoa.expected_value) == pytest.approx((0.1, 0.2 * 20 * 0.1), rel=0.1)
+    (gain,) = chain.get_gains()
+    expected = 0.2 * 2 + 0.8 * 0.3, 0.2 * (2 + 0.3 + 0.2) / 3 + 0.8 * 0.25
+    assert (gain.leading_value, gain.uniform_value) == pytest.approx(expected, rel=0.05)
+
+
+def test_value_that_is_corrected_within_seconds_changes_no_gain():
+    chain = Chain()
+    for value, duration_s in (1.0, 3_600), (100_000.0, 2), (1.0, 0):
+        chain.apply_change(changes.UpsertOffers((Offer("tea", value=value),)))
+        chain.advance_time(duration_s)
+    chain.run_day()
+    assert chain.get_gains()[0].gain == pytest.approx(0.5, abs=0.06)
+
+
 def test_interval_of_a_returning_offer_allows_for_half_of_its_earlier_rate():
     chain = Chain(60)
     for _ in range(3):

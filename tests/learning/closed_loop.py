@@ -1,11 +1,13 @@
 """Identical stores that follow the estimator's demand, with any timing of their reports."""
 
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 
+from fedbandit.learning import constants
 from fedbandit.learning.estimation.evidence import create_evidence_table
-from fedbandit.learning.estimator import estimate_models
+from fedbandit.learning.estimator import estimate_models, summarize_estimate
 from fedbandit.learning.store.sharing import SharingPolicy, split_cost
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
@@ -50,6 +52,12 @@ def iterate_estimates(
             policy.add_shared_decisions(stores, shared_counts, spans_s[1, stores])
         chain = replace(chain, now_s=now_s + step_s)
         table = np.concatenate([table, seal_plans(policy, spans_s, chain.now_s, get_factor, rng)])
+
+
+def summarize_at_evidence_time(estimate, chain):
+    """Return the intervals of a day that ends with the newest row, which allow for no later jump."""
+    with mock.patch.object(constants, "MIN_STABLE_DAYS", np.inf):
+        return summarize_estimate(estimate, replace(chain, now_s=estimate.fit.prepared.rows.times_s.max()))
 
 
 def seal_plans(policy, spans_s, now_s, get_factor, rng):

@@ -13,7 +13,7 @@ from scipy import stats
 
 from fedbandit.learning.estimator import summarize_estimate
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from tests.learning.closed_loop import RATES, iterate_estimates
+from tests.learning.closed_loop import RATES, iterate_estimates, summarize_at_evidence_time
 from tests.learning.samples import START_S
 
 
@@ -26,7 +26,7 @@ class Scenario(NamedTuple):
     get_rate_factor: object = lambda age_s: 1.0
     """The true rates over `RATES`."""
     max_width: float | None = 4.0
-    """Of the last interval: its upper limit over its lower one. With None, the last estimate is not checked."""
+    """Of the last interval at its evidence's time: its upper limit over its lower one. With None, it is not checked."""
 
 
 def delay_by(median_s, sd, offers=None, early_share=0.0, start_s=0.0):
@@ -107,7 +107,8 @@ SCENARIOS = {
 
 @functools.cache
 def run_scenario(name, seed):
-    """Return the ages, those of the newest evidence, and by age the lower limits, rates and upper limits over `RATES`.
+    """Return the ages, those of the newest evidence, by age the lower limits, rates and upper limits over `RATES`, and
+    the last `summarize_at_evidence_time`.
 
     An offer without evidence has NaN, because the reports show no rate for it.
     """
@@ -121,7 +122,7 @@ def run_scenario(name, seed):
         summary = summarize_estimate(estimate, chain)
         columns = np.where(summary.has_evidence, [summary.lower, summary.rate, summary.upper], np.nan)
         steps.append((age_s, summary.evidence_time_s.max() - START_S, columns[:, 0, : len(RATES)] / RATES))
-    return tuple(map(np.array, zip(*steps, strict=True)))
+    return *map(np.array, zip(*steps, strict=True)), summarize_at_evidence_time(estimate, chain)
 
 
 def record_ratios(name, seed, *, uses_evidence_time=False):
@@ -129,7 +130,7 @@ def record_ratios(name, seed, *, uses_evidence_time=False):
 
     With `uses_evidence_time`, they are over the rate at the time of the newest evidence, which the reports show too.
     """
-    ages_s, evidence_ages_s, factors = run_scenario(name, seed)
+    ages_s, evidence_ages_s, factors, _ = run_scenario(name, seed)
     true_factors = SCENARIOS[name].get_rate_factor(evidence_ages_s if uses_evidence_time else ages_s)
     return ages_s, *(factors / np.reshape(true_factors, (-1, 1, 1))).transpose(1, 0, 2)
 
@@ -145,7 +146,7 @@ def main():
     print("scenario: coverage of all offers, of the first; its last rate (range) and upper over lower limit (median)")
     with multiprocessing.Pool(5) as pool:
         for name in names:
-            runs = pool.map(functools.partial(record_ratios, name, uses_evidence_time=True), range(seed_count))
+            runs = pool.map(functools.partial(record_ratios, name), range(seed_count))
             coverage = np.array([compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs])
             lower, rates, upper = np.array([[each[-1, 0] for each in run[1:]] for run in runs]).T
             print(

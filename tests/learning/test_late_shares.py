@@ -11,6 +11,7 @@ from fedbandit.learning.estimator import estimate_models, summarize_estimate
 from fedbandit.learning.view.model import decode_model, encode_model
 from fedbandit.protocol.catalogue import SegmentLimit
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.learning.closed_loop import summarize_at_evidence_time
 from tests.learning.samples import START_S, create_catalogue, describe_chain, draw_evidence
 
 RATES = np.array([0.18, 0.1, 0.08, 0.06])
@@ -36,7 +37,7 @@ def test_interval_allows_any_late_share_until_rows_have_waited_for_the_window(se
     late = stats.lognorm(rng.uniform(0.1, 0.8), scale=WINDOW_S * 2 ** -rng.uniform(2, 5))
     table = draw_panels((60, 600, WINDOW_S), lambda wait_s: early_share + (1 - early_share) * late.cdf(wait_s), rng)
     early, final = (
-        summarize_estimate(estimate_models(rows, CHAIN, None), CHAIN)
+        summarize_at_evidence_time(estimate_models(rows, CHAIN, None), CHAIN)
         for rows in (table[table["wait_s"] < HOUR_S], table)
     )
     assert early.upper[0, 0] > RATES[0]

@@ -166,15 +166,16 @@ def compute_mean_coverage(name, **options):
 def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
     """The last ones are compared with the present rate, so an estimator that stops taking evidence fails."""
     assert compute_mean_coverage(name, uses_evidence_time=True) >= 0.9
-    runs = [late_scenarios.record_ratios(name, seed) for seed in (100, 101)]
     max_width = late_scenarios.SCENARIOS[name].max_width
-    for _, lower, rates, upper in runs if max_width else ():
+    for seed in (100, 101) if max_width else ():
+        _, lower, rates, upper = late_scenarios.record_ratios(name, seed)
+        summary = late_scenarios.run_scenario(name, seed)[-1]
         assert rates[-1, 0] == pytest.approx(1, abs=0.35)
-        assert upper[-1, 0] < max_width * lower[-1, 0]
+        assert summary.upper[0, 0] < max_width * summary.lower[0, 0]
+        assert upper[-1, 0] < 5 * max_width * lower[-1, 0]
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="no late evidence arrives for days after the jump")
 def test_intervals_cover_the_present_rates_after_all_rates_jump():
     assert all(compute_mean_coverage(name) >= 0.9 for name in ("all-rates-fall", "all-rates-rise"))
 

@@ -57,13 +57,15 @@ def test_precise_evidence_of_immediate_redemptions_gives_narrow_intervals(mean_r
     assert (summary.upper < 1.3 * summary.lower).all()
 
 
-def test_intervals_cover_the_rates_after_the_frequent_visitors_are_spent():
+@pytest.mark.parametrize("evicted_count", [0, 8])
+def test_intervals_cover_the_rates_after_the_frequent_visitors_are_spent(evicted_count):
     chain, rng = describe_chain(3000, 2, START_S + 40 * DAY_S), np.random.default_rng(0)
     pools, tables = CustomerPools(np.array([3000.0]), 0.7), []
     for day in range(1, 41, 4):
         rates = np.full((3000, 2), 0.1 * pools.spend_customers(np.array([0]), np.array([800.0]))[0])
         tables.append(draw_evidence(chain, rates, START_S + day * DAY_S, rng, 400))
-    summary = summarize_estimate(estimate_models(np.concatenate(tables), chain, None), chain)
+        tables[-1]["sequence"] = len(tables)
+    summary = summarize_estimate(estimate_models(np.concatenate(tables[evicted_count:]), chain, None), chain)
     assert (summary.rate < 0.09).all() and (summary.upper > 0.1).all()
 
 

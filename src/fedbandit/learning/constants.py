@@ -24,6 +24,9 @@ DRIFT_VARIANCE_PER_DAY = 1e-3  # Of an offer across the chain, and of all offers
 STORE_DRIFT_VARIANCE_PER_DAY = 1e-4  # Of an offer in one store.
 JUMP_HAZARD_PER_DAY = 0.0036  # Of an offer across the chain.
 SHOCK_HAZARD_PER_DAY = 0.012  # Of a change in all offers at once.
+RETURN_VARIANCE = 0.1  # Of an offer between two of its runs, or between two campaigns,
+RETURN_JUMP_ODDS = 0.3  # and the odds of a jump besides.
+MIN_STABLE_DAYS = 25.0  # The present intervals allow for one such change in this time, or in that of all rows.
 CYCLE_SD = 0.27  # Of an offer between hours of the day, or between days of the week.
 CYCLE_LOG_ODDS = -1.2  # The prior log odds of one more cycle.
 AVAILABILITY_CHANGE_COUNT = 0.2  # The expected changes of an offer's eligible share among its rows.
@@ -95,6 +98,8 @@ LARGE_CHAIN_SIZE = 3000.0  # A chain of this many stores takes over half of the 
 CUSTOMER_DAYS = 5.0  # A store's customers with a key, in days of its checkouts. A customer comes about weekly.
 SPENDABLE_SHARE = 0.6  # Of those customers. The others come too rarely to fill a run.
 SELECTION_POWER = 0.1  # The unspent customers' rate may differ from that of all by their share to this power.
+KEYLESS_CHECKOUT_SHARE = 0.3  # Where no row shows it.
+KEY_SLOPE_SDS = (0.15, 1.2)  # Of a log rate's slope in the share of customers with a key. Both are equally likely.
 DEPLETION_PRICE_PER_DAY = 0.025  # What a spent customer costs later runs, over the best revenue, per day that is left.
 
 # Panels and plans.

@@ -9,7 +9,7 @@ from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
 from fedbandit.learning.demand.match_levels import plan_level_demands
 from fedbandit.learning.demand.request import Request, plan_request
-from fedbandit.learning.demand.supply import describe_supply
+from fedbandit.learning.demand.supply import estimate_usable_share
 from fedbandit.learning.estimation import match_levels
 from fedbandit.learning.estimation.delays import fit_view_delays
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
@@ -74,8 +74,12 @@ def summarize_estimate(estimate: Estimate, chain: ChainDescription) -> RateSumma
     assert estimate.fit.prepared is not None
     fit = estimate.fit
     priors = build_priors(fit, np.zeros(len(fit.offers.numbers)), chain.now_s, chain.store_count)
-    usable_share = describe_supply(fit, estimate.fit.prepared, chain).usable_share
-    summary = summarize_rates(fit, estimate.fit.prepared.rows, priors, chain.store_count, chain.now_s, usable_share)
+    usable_share = estimate_usable_share(fit, estimate.fit.prepared, chain)
+    # A young chain has not shown that changes of all rates are as rare as the model assumes.
+    rows = estimate.fit.prepared.rows
+    stable_days = max((chain.now_s - rows.times_s.min(initial=chain.now_s)) / DAY_S, constants.MIN_STABLE_DAYS)
+    hazard_per_day = max(1 / stable_days, constants.SHOCK_HAZARD_PER_DAY)
+    summary = summarize_rates(fit, rows, priors, chain.store_count, chain.now_s, usable_share, hazard_per_day)
     return summary.select_offers(np.isin(summary.numbers, estimate.models[0].offer_numbers))
 
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.demand.supply import describe_supply
+from fedbandit.learning.demand.supply import estimate_usable_share
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import fit_chain
 from fedbandit.learning.estimation.rows import Rows, prepare_table, select_offers
@@ -25,12 +25,16 @@ def summarize_past_rates(table: EvidenceTable, chain: ChainDescription, spans_s:
     prepared, chain = prepared._replace(table=table[table["time_s"] <= end_s], rows=rows), replace(chain, now_s=end_s)
     fit = fit_chain(rows, offers, chain, None)
     priors = build_priors(fit, np.zeros(len(is_reported)), end_s, chain.store_count)
-    usable_share = describe_supply(fit, prepared, chain).usable_share
+    usable_share = estimate_usable_share(fit, prepared, chain)
     summary = summarize_rates(fit, rows, priors, chain.store_count, end_s, usable_share).select_offers(is_reported)
     edges_s = np.concatenate([[-np.inf], fit.paths.bin_start_s[1:], [np.inf]])
     overlaps_s = np.diff(np.clip(edges_s[:, None], *spans_s.T), axis=0)
     ratios = np.exp(fit.paths.log_rate - fit.paths.log_rate[-1])[..., is_reported]
     factors = np.einsum("to,tso->so", overlaps_s / overlaps_s.sum(axis=0), ratios)
+    # The rows of earlier runs and campaigns say nothing about these spans.
+    has_evidence = summary.evidence_time_s >= offers.prior.start_s[is_reported]
     return summary._replace(
-        **{name: np.minimum(getattr(summary, name) * factors, 1.0) for name in ("rate", "lower", "upper")}
+        evidence_time_s=np.where(has_evidence, summary.evidence_time_s, -np.inf),
+        has_evidence=summary.has_evidence & has_evidence,
+        **{name: np.minimum(getattr(summary, name) * factors, 1.0) for name in ("rate", "lower", "upper")},
     )

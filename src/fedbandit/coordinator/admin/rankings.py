@@ -69,7 +69,7 @@ class Rankings:
         return bool(self.table.cells[HAS_EVIDENCE, scope].any())
 
     def compute_values(self, scope: int) -> FloatArray:
-        """Return each offer's value per checkout of all the scope's stores, also of those that do not serve it."""
+        """Return each offer's value per checkout of the scope, which counts those that cannot get it as 0."""
         cells = self.table.cells[:, scope]
         return np.asarray(self.table.get_values()[scope] * cells[RATE] * cells[SERVED_SHARE])
 
@@ -206,6 +206,10 @@ def _build_present_table(source: ReportSource, segment: str | None) -> Table:
         )
         for field in (*range(LOG_SD + 1), HAS_EVIDENCE):
             table.cells[field, scopes[:, None], indexes] = latest.cells[field, source_scopes[:, None], source_offers]
+        # In `latest`, every store serves every offer, so its shares are the eligible ones.
+        table.cells[SERVED_SHARE, scopes[:, None], indexes] *= latest.cells[
+            SERVED_SHARE, source_scopes[:, None], source_offers
+        ]
         for name in ("evidence_time_s", "delay_log_sd"):
             table.offers[name][indexes] = latest.offers[name][source_offers]
     evaluation.fill_chain_cells(table)

@@ -1,5 +1,6 @@
 """In the estimator process, estimates each period that is new, has grown, or has received late evidence."""
 
+import itertools
 import logging
 import time
 from collections.abc import Mapping, Sequence
@@ -51,6 +52,8 @@ class ResultRecorder:
         self._served_times = ServedTimes()
         self._estimated_ids: dict[Estimates, list[str]] = {}
         """The offers of each period's estimates."""
+        self._campaign_starts_s: dict[int, float] = {}
+        """By number, of the campaigns that follow another one. The catalogue can give both the same start."""
         self._next_start_ms = 0
         """The periods take turns, from the newest to the oldest. The last run stopped before this one."""
         self._bucket_full_s = 0.0
@@ -92,6 +95,11 @@ class ResultRecorder:
             each: self._estimated_ids.get(each) or tables.decode_table(each, tables.CHAIN).offer_ids
             for period in periods
             if (each := period.estimates) is not None
+        }
+        self._campaign_starts_s = {
+            after.campaign_number: after.start_ms / 1000
+            for before, after in itertools.pairwise(periods)
+            if before.campaign_number != after.campaign_number
         }
         updates: list[PeriodUpdate] = []
         self._served_times.update_periods(periods, self._offer_numbers)
@@ -138,7 +146,7 @@ class ResultRecorder:
             basis[is_deferred] = recorded[is_deferred]
             is_unchanged = basis[indexes].tobytes() == period.basis
             return None if is_unchanged else PeriodUpdate(period.start_ms, basis[indexes].tobytes(), None)
-        table = estimate_period(period, numbers, rows, chain)
+        table = estimate_period(period, numbers, rows, chain, self._campaign_starts_s.get(period.campaign_number, 0.0))
         if period.estimates is not None:
             previous = tables.decode_table(period.estimates)
             if len(previous.gains) == len(table.gains):
@@ -154,7 +162,9 @@ class ResultRecorder:
         return PeriodUpdate(period.start_ms, basis.tobytes(), tables.encode_table(table))
 
 
-def estimate_period(period: Period, numbers: IntArray, rows: StoredRows, chain: ChainDescription) -> Table:
+def estimate_period(
+    period: Period, numbers: IntArray, rows: StoredRows, chain: ChainDescription, campaign_start_s: float
+) -> Table:
     """Fit the period under its own terms and segments. `numbers` has each offer's. The result has no gains yet."""
     runs = decode_runs(period.runs)
     table, last_runs = evaluation.create_table(runs, period.store_counts), {run.offer_id: run for run in runs}
@@ -171,7 +181,7 @@ def estimate_period(period: Period, numbers: IntArray, rows: StoredRows, chain: 
     connected_share = chain.count_connected_stores(np.array([period.end_ms / 1000]))[0] / max(sum(counts), 1)
     past_chain = replace(
         chain,
-        catalogue=Catalogue(tuple(offers)),
+        catalogue=Catalogue(tuple(offers), campaign_start_s),
         served_shares={key: run.served_shares for key, run in last_runs.items() if run.served_shares is not None},
         segment_names=tuple(names),
         segment_store_counts=np.ceil(np.array(counts) * min(connected_share, 1.0)).astype(np.int64),
@@ -202,6 +212,7 @@ def _write_summary(summary: RateSummary, table: Table, indexes: IndexArray) -> N
     table.cells[: LOG_SD + 1, 1:, indexes] = np.array([summary.rate, summary.lower, summary.upper, summary.log_sd])[
         :, :segment_count
     ]
+    table.cells[tables.SERVED_SHARE][1:, indexes] *= summary.eligible_share[:segment_count]
     table.cells[HAS_EVIDENCE][1:, indexes] = summary.has_evidence[:segment_count]
     table.offers["evidence_time_s"][indexes] = summary.evidence_time_s
     table.offers["delay_log_sd"][indexes] = summary.delay_log_sd

@@ -34,7 +34,10 @@ OFFER_DTYPE = np.dtype(
     ]
 )
 CELL_FIELDS = ("rate", "lower", "upper", "log_sd", "served_share", "has_evidence", "increment_count", "decision_count")
-"""Of one offer in one scope. The first four are those of `RateSummary`, or NaN. `served_share` counts stores."""
+"""Of one offer in one scope. The first four are those of `RateSummary`, or NaN.
+
+`served_share` is that of the checkouts whose store serves the offer and whose customer is eligible.
+"""
 RATE, LOWER, UPPER, LOG_SD, SERVED_SHARE, HAS_EVIDENCE, INCREMENT_COUNT, DECISION_COUNT = range(len(CELL_FIELDS))
 GAIN_FIELDS = ("duration_s", "leading_value", "uniform_value", "leading_error", "uniform_error")
 """Of one scope: the time for which a gain is known, and the integrals of values per checkout and their errors."""

@@ -12,7 +12,7 @@ import numpy as np
 
 from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray
-from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
+from fedbandit.learning.estimation.evidence import FIRST_SEQUENCE, ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit
 from fedbandit.learning.estimation.rows import PreparedTable
 from fedbandit.learning.estimation.trust import count_faulty_stores
@@ -20,7 +20,6 @@ from fedbandit.learning.view.model import MAX_DOWNLOAD_INTERVAL_S
 from fedbandit.protocol.clock import DAY_S
 
 DEFAULT_CHECKOUTS_PER_DAY = 3000.0
-KEYLESS_CHECKOUT_SHARE = 0.3
 CUSTOMER_LIFETIME_S = 700 * DAY_S
 _DEPLETION_POWER = 3
 """Frequent visitors are spent first: the unspent share of the checkouts is that of the customers to this power."""
@@ -109,7 +108,7 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
     return Supply(
         store_count=store_count,
         checkouts_per_s=checkouts_per_s,
-        usable_share=unspent_share * (1 - KEYLESS_CHECKOUT_SHARE * keyless_spent_share),
+        usable_share=unspent_share * (1 - constants.KEYLESS_CHECKOUT_SHARE * keyless_spent_share),
         age_s=age_s,
         decision_allowance=max(allowed_share - spent_share, 0.0) * customer_count * store_count,
         keyless_spent_share=keyless_spent_share,
@@ -124,6 +123,19 @@ def describe_supply(fit: Fit, prepared: PreparedTable, chain: ChainDescription) 
         remaining_s=remaining_s,
         is_active=is_active,
     )
+
+
+def estimate_usable_share(fit: Fit, prepared: PreparedTable, chain: ChainDescription) -> float:
+    """Return `Supply.usable_share`, as if each store's evicted increments had been like those in the table."""
+    table, size = prepared.table, len(chain.store_keys) + 1
+    first, last = np.full(size, np.inf), np.zeros(size)
+    np.minimum.at(first, table["store_index"], table["sequence"].astype(float))
+    np.maximum.at(last, table["store_index"], table["sequence"].astype(float))
+    # With a renewal, the missing increments are mostly those of earlier periods.
+    if chain.budget_period_s == np.inf and (has_gaps := (first > FIRST_SEQUENCE) & (last > 0)).any():
+        table = table.copy()
+        table["decision_count"] *= np.where(has_gaps, last / (last - first + 1), 1.0)[table["store_index"]]
+    return describe_supply(fit, prepared._replace(table=table), chain).usable_share
 
 
 def _count_spent_budgets(table: EvidenceTable, period_start_s: float) -> tuple[FloatArray, int]:

@@ -10,10 +10,12 @@ from fedbandit.learning.view.demand import KeyArray
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
 
 COHORT_STORE_INDEX = -1
+FIRST_SEQUENCE = 1
 
 EVIDENCE_DTYPE = np.dtype(
     [
         ("store_index", np.int64),
+        ("sequence", np.int64),
         ("slot_id", np.int64),
         ("segment_index", np.int64),
         ("offer_number", np.int64),
@@ -34,7 +36,8 @@ EVIDENCE_DTYPE = np.dtype(
 EvidenceTable = NDArray[np.void]
 """One row of `EVIDENCE_DTYPE` for each offer of each increment.
 
-`time_s` is the middle of the decisions' time span, and `wait_s` the time from then to the seal.
+`time_s` is the middle of the decisions' time span, and `wait_s` the time from then to the seal. `sequence`
+numbers a store's increments from `FIRST_SEQUENCE`, and shows how many the table lacks. It is 0 if it is unknown.
 
 A row of a securely aggregated cohort holds the sums over its stores. Its `store_index` is `COHORT_STORE_INDEX`, its
 `effective_store_count` is sum(n)^2 / sum(n^2) over the stores' decision counts n, and its noise variances are

@@ -15,6 +15,7 @@ from fedbandit.learning.demand_history import DemandHistory
 from fedbandit.learning.estimation import cycles as cycle_fit
 from fedbandit.learning.estimation import eligibility
 from fedbandit.learning.estimation.availability import NO_AVAILABILITY, Availability, fit_availability
+from fedbandit.learning.estimation.customer_mix import CustomerMix, MixRows, fit_customer_mix
 from fedbandit.learning.estimation.cycles import Cycles
 from fedbandit.learning.estimation.delays import Delays, create_delays, fit_delays
 from fedbandit.learning.estimation.eligibility import Eligibility
@@ -29,12 +30,13 @@ from fedbandit.learning.estimation.paths import (
     create_paths,
     fit_level,
     fit_paths,
+    get_step_days,
     move_to_time_bins,
 )
 from fedbandit.learning.estimation.rows import Offers, PreparedTable, Rows
 from fedbandit.learning.estimation.smoother import Steps, linearize_counts
 from fedbandit.learning.estimation.structure import Cells, Structure, create_structure, fit_structure
-from fedbandit.learning.estimation.trust import number_groups
+from fedbandit.learning.estimation.trust import count_faulty_stores, number_groups
 from fedbandit.learning.view.demand import is_anchor_slot
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 
@@ -42,6 +44,8 @@ COLD_PASSES = (False, False, True, False, False, True, False, False)
 """By pass of a fit without a useful warm start, whether it refits the slow parts, which take most of the time."""
 MAX_SHARE_CHANGE = 0.15
 """Of an offer's reported shares, over the sum of the old and the new ones. A larger change ends the warm start."""
+MAX_MIX_CHANGE = 0.2
+"""Of a row's log factor for its customers. After a larger change, the fit is repeated."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +64,9 @@ class Fit:
     prepared_levels: PreparedTable | None = None
     levels: LevelFit | None = None
     """None while no store is known to pass match levels."""
+    return_bins: IndexArray = field(default_factory=lambda: np.zeros(0, np.intp))
+    """By offer, the first time bin of its latest run or campaign if it has earlier rows, and otherwise 0."""
+    mix: CustomerMix = CustomerMix()  # noqa: RUF009
     demand_history: DemandHistory = field(default_factory=DemandHistory)
     availability: Availability = NO_AVAILABILITY
     """Of the rows of the last fit."""
@@ -68,20 +75,37 @@ class Fit:
     row_weights: FloatArray = field(default_factory=lambda: np.zeros(0))
     """By row of the last fit, how far its sum counts, given its availability and the uncertainty of its share."""
 
+    def find_row_bins(self, rows: Rows) -> IndexArray:
+        """No time bin has rows of an offer's latest run and of an earlier one."""
+        time_bins, return_bins = self.paths.find_time_bins(rows.times_s), self.return_bins[rows.offers]
+        is_earlier = (rows.times_s < self.offers.prior.start_s[rows.offers]) & (return_bins > 0)
+        return np.where(is_earlier, np.minimum(time_bins, return_bins - 1), np.maximum(time_bins, return_bins))
+
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
-    segment_count, offer_count, now_s = len(chain.segment_store_counts), len(offers.numbers), chain.now_s
-    fit = start_fit(offers, segment_count, now_s, previous)
+    start = start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
     if not len(rows.trust):
-        return replace(fit, delays=create_delays(offers), delay_row_counts=(-1, -1))
+        return replace(start, delays=create_delays(offers), delay_row_counts=(-1, -1))
+    fit = _continue_fit(rows, start, chain)
+    if abs(fit.mix.slope - start.mix.slope) * rows.keyless_gaps.max() > MAX_MIX_CHANGE:
+        # The other parts have explained what is now the customers' mix, so all of them start again.
+        fit = _continue_fit(
+            rows, replace(_restart_fit(fit, fit.paths.bin_start_s, chain.now_s), refit_row_count=0), chain
+        )
+    return fit
+
+
+def _continue_fit(rows: Rows, fit: Fit, chain: ChainDescription) -> Fit:
+    segment_count, offer_count, now_s = len(chain.segment_store_counts), len(fit.offers.numbers), chain.now_s
     bin_start_s = choose_bin_starts_s(rows.times_s.min(), now_s)
     availability = fit.availability
     if fit.prepared is None or fit.prepared.rows is not rows:
         discounted = eligibility.discount_ineligible_segments(rows, segment_count, offer_count)
         availability = fit_availability(discounted, offer_count)
     paths, shares = move_to_time_bins(fit.paths, bin_start_s, now_s), fit.delays.get_row_shares(rows)
-    fit = replace(fit, paths=paths, availability=availability, row_shares=shares)
-    row_count, time_bins = int(rows.trust.sum()), fit.paths.find_time_bins(rows.times_s)
+    return_bins = _find_return_bins(rows, fit.offers, paths, now_s)
+    fit = replace(fit, paths=paths, return_bins=return_bins, availability=availability, row_shares=shares)
+    row_count, time_bins = int(rows.trust.sum()), fit.find_row_bins(rows)
     growth = abs(row_count - fit.refit_row_count) / (fit.refit_row_count + 1)
     is_refit_due = growth > constants.REFIT_GROWTH or (
         growth > 0 and now_s - fit.refit_time_s > constants.REFIT_INTERVAL_S
@@ -104,14 +128,26 @@ def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit
             fit = _refit_slow_parts(rows, weighted, fit, chain)
             fit = replace(fit, refit_time_s=now_s, refit_row_count=row_count)
             weighted = weigh_rows(rows, time_bins, fit, chain.store_count)
-        fit = replace(fit, paths=_fit_means(rows, time_bins, weighted, fit, now_s, is_refit_due))
+        mix = _fit_mix(rows, time_bins, weighted, fit, chain)
+        weighted = weighted._replace(
+            expected=weighted.expected * np.exp((mix.slope - fit.mix.slope) * rows.keyless_gaps)
+        )
+        fit = replace(fit, mix=mix, paths=_fit_means(rows, time_bins, weighted, fit, now_s, is_refit_due))
     return fit
+
+
+def _find_return_bins(rows: Rows, offers: Offers, paths: Paths, now_s: float) -> IndexArray:
+    starts_s = offers.prior.start_s
+    earlier_trust = sum_by_index(rows.offers, rows.trust * (rows.times_s < starts_s[rows.offers]), len(starts_s))
+    time_bins = np.clip(paths.find_time_bins(starts_s), 1, len(paths.bin_start_s) - 1)
+    return np.asarray(time_bins * ((earlier_trust > 0) & (starts_s <= now_s) & (starts_s < offers.end_s)))
 
 
 def refit_delays(rows: Rows, fit: Fit, now_s: float) -> Delays:
     shares, _ = eligibility.predict_row_shares(fit.availability.scale_rows(rows), fit.eligibility)
     rows = rows._replace(trust=rows.trust * fit.availability.weights)
-    return fit_delays(rows, fit.offers, shares * fit.availability.ratios, now_s)
+    shares *= fit.availability.ratios * fit.mix.compute_factors(rows.keyless_gaps)
+    return fit_delays(rows, fit.offers, shares, now_s)
 
 
 def _has_changed_shares(rows: Rows, old: FloatArray, new: FloatArray, offer_count: int) -> bool:
@@ -192,6 +228,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             curves=carry_over(previous.delays.curves.transpose(0, 2, 1), 0.0).transpose(0, 2, 1),
         ),
         refit_row_count=previous.refit_row_count,
+        mix=previous.mix,
         demand_history=previous.demand_history,
     )
 
@@ -227,6 +264,7 @@ def weigh_rows(rows: Rows, time_bins: IndexArray, fit: Fit, store_count: int) ->
     eligible_shares *= fit.availability.ratios
     eligibility_variance += fit.availability.relative_variance
     rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.row_shares
+    rate *= fit.mix.compute_factors(rows.keyless_gaps)
     expected, dispersion = rate * rows.decisions + 1e-9, np.maximum(1 - rate, constants.STORE.min_dispersion)
     spread = (structure.spread + structure.zero_probability / (1 - structure.zero_probability))[
         offers
@@ -280,6 +318,23 @@ def weigh_rows(rows: Rows, time_bins: IndexArray, fit: Fit, store_count: int) ->
     )
 
 
+def _fit_mix(
+    rows: Rows, time_bins: IndexArray, weighted: WeightedRows, fit: Fit, chain: ChainDescription
+) -> CustomerMix:
+    """Faulty stores must not be the only ones with either kind of customers."""
+    gaps, paths = rows.keyless_gaps, fit.paths
+    is_cohort, has_gap = rows.stores == COHORT_STORE_INDEX, gaps > gaps.mean()
+    store_counts = (np.count_nonzero(np.bincount(rows.stores[each & ~is_cohort])) for each in (has_gap, ~has_gap))
+    if not gaps.any() or (not is_cohort.any() and min(store_counts) <= count_faulty_stores(chain.store_count)):
+        return CustomerMix()
+    # A store's first increment usually has the shortest wait, so an error of its share would look like a slope.
+    weight = weighted.weight * weighted.level_weight * fit.row_shares**4
+    log_ratios = (paths.level[:, None] + paths.offer - fit.offers.prior.log_rate)[time_bins, rows.offers]
+    mix_rows = MixRows(time_bins, rows.offers, gaps, weight * weighted.observed, weight * weighted.expected, log_ratios)
+    offer_variance = max(paths.dynamics.offer_variance, constants.OFFER_VARIANCE)
+    return fit_customer_mix(fit.mix, mix_rows, get_step_days(paths, chain.now_s), offer_variance)
+
+
 def _fit_means(
     rows: Rows, time_bins: IndexArray, weighted: WeightedRows, fit: Fit, now_s: float, is_refit: bool
 ) -> Paths:
@@ -296,7 +351,8 @@ def _fit_means(
     )
     cells = (time_bins * shape[1] + rows.segments) * shape[2] + rows.offers
     exposure = sum_by_index(cells, expected * weighted.store_level, *shape) * np.exp(-fit.paths.log_rate)
-    paths = fit_paths(paths, Counts(sum_by_index(cells, observed, *shape), exposure), fit.offers.prior, now_s, is_refit)
+    counts = Counts(sum_by_index(cells, observed, *shape), exposure)
+    paths = fit_paths(paths, counts, fit.offers.prior, fit.return_bins, now_s, is_refit)
     return center_segments(paths, sum_by_index(cells, expected, *shape).sum(axis=0))
 
 
@@ -322,7 +378,7 @@ def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) ->
     cells = np.maximum(hours, 0) * offer_count + np.searchsorted(offers[:-1], rows.offers)
     weight = weighted.weight * (hours >= 0) * np.isin(rows.offers, offers)
     # The fit so far is the point of linearization. Only the segments' effects are taken as known.
-    time_bins = paths.find_time_bins(rows.times_s)
+    time_bins = fit.find_row_bins(rows)
     walk = (paths.level[:, None] + paths.offer - paths.offer[-1])[time_bins, rows.offers]
     expected = weight * weighted.expected * weighted.store_level
     information = sum_by_index(cells, expected, *shape)
@@ -341,7 +397,7 @@ def _refit_cycles(rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float) ->
 def _refit_structure(rows: Rows, weighted: WeightedRows, fit: Fit, store_count: int) -> Structure:
     log_revenue = fit.paths.log_rate + np.log(fit.offers.values)
     best_ratio = np.exp(log_revenue.max(axis=2, keepdims=True) - log_revenue)[
-        fit.paths.find_time_bins(rows.times_s), rows.segments, rows.offers
+        fit.find_row_bins(rows), rows.segments, rows.offers
     ]
     # A poor offer's short run shows little of its spread, but it does show an outlier.
     is_used = (

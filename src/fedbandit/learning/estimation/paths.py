@@ -122,7 +122,7 @@ def move_to_time_bins(paths: Paths, bin_start_s: FloatArray, now_s: float) -> Pa
 
 def fit_level(paths: Paths, counts: Counts, now_s: float, refits_dynamics: bool = True) -> Paths:
     """Fit the change that is common to all offers. The exposure in `counts` includes the other parts' rates."""
-    days = _get_step_days(paths, now_s)
+    days = get_step_days(paths, now_s)
     shocks, (precision, score) = paths.steps.shock_variance.mean(axis=1), linearize_counts(*counts, paths.level)
     retention = 1 / (1 + constants.CELL_VARIANCE / 10 * precision)  # Which stores answer depends on the time of day.
     precision, score = retention * precision, retention * score
@@ -141,25 +141,33 @@ def fit_level(paths: Paths, counts: Counts, now_s: float, refits_dynamics: bool 
     return replace(paths, level=level - level[0], offer=paths.offer + level[0], level_variance=float(error))
 
 
-def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, refits_dynamics: bool) -> Paths:
-    """Make one pass over the offers' walks and the segments', and with `refits_dynamics` over their variances."""
-    dynamics, days = paths.dynamics, _get_step_days(paths, now_s)[:, None]
+def fit_paths(
+    paths: Paths, counts: Counts, prior: OfferPrior, return_bins: IndexArray, now_s: float, refits_dynamics: bool
+) -> Paths:
+    """Make one pass over the offers' walks and the segments', and with `refits_dynamics` over their variances.
+
+    An offer's rate changes more in the step into its entry of `return_bins`.
+    """
+    dynamics, days = paths.dynamics, get_step_days(paths, now_s)[:, None]
     exposure = counts.exposure * np.exp(paths.level)[:, None, None]
     pooled = Counts(counts.observed.sum(axis=1), (exposure * np.exp(paths.segment)).sum(axis=1))
     # `start_s` is that of the latest run. The walk of an offer that has returned begins with its first rows.
     has_started = (paths.bin_start_s[1:, None] > prior.start_s) | (pooled.exposure.cumsum(axis=0)[:-1] > 0)
     offer_days = days * has_started * (paths.bin_start_s[1:, None] < prior.end_s)
     offer, steps = paths.offer, paths.steps
+    is_return = np.arange(1, len(offer))[:, None] == return_bins
+    return_variance = constants.RETURN_VARIANCE * is_return
+    drift = dynamics.drift_per_day * offer_days + return_variance
+    odds = dynamics.jump_hazard_per_day * offer_days + constants.RETURN_JUMP_ODDS * is_return
     for _ in range(2):
         precision, score = linearize_counts(*pooled, offer)
-        later = filter_backward(precision, score, dynamics.drift_per_day * offer_days + sum(steps[:2]))
+        later = filter_backward(precision, score, drift + sum(steps[:2]))
         weight = _weigh_typical_offers(offer[0] - prior.log_rate, later[0][0])
         mean, variance = _fit_offer_prior(later[0][0], later[1][0], prior, dynamics.offer_variance, weight)
         shift, offer_variance = predict_from_groups(
             weight * later[0][0], weight * (later[1][0] - later[0][0] * mean), prior.groups, variance
         )
         mean, offer_variance = mean + shift, offer_variance + (1 - weight) * np.log(_MIN_TYPICAL_RATIO) ** 2
-        drift, odds = dynamics.drift_per_day * offer_days, dynamics.jump_hazard_per_day * offer_days
         steps = smoother.infer_steps(
             precision, score, drift, odds, constants.SHOCK_HAZARD_PER_DAY * days, steps, mean, offer_variance
         )
@@ -171,7 +179,7 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
         offer = np.clip(offer + (fitted - offer) / (1 + (1 - weight) * (1 + np.abs(fitted - offer)) * 3), -12.0, 1.0)
     dynamics = replace(dynamics, offer_variance=variance)
     if refits_dynamics:
-        centred, tails = score - precision * mean, steps.shock_variance + steps.jump_variance
+        centred, tails = score - precision * mean, steps.shock_variance + steps.jump_variance + return_variance
         drift_per_day = _refit_variance(
             lambda value: smoother.compute_walk_evidence(
                 precision, centred, value * offer_days + tails, offer_variance
@@ -179,7 +187,8 @@ def fit_paths(paths: Paths, counts: Counts, prior: OfferPrior, now_s: float, ref
             dynamics.drift_per_day,
             constants.DRIFT_VARIANCE_PER_DAY,
         )
-        hazard = (1 + (steps.jump_probability**2).sum()) / (1 / get_prior_hazard(offer.shape[1]) + offer_days.sum())
+        jump_count = (steps.jump_probability[~is_return] ** 2).sum()
+        hazard = (1 + jump_count) / (1 / get_prior_hazard(offer.shape[1]) + offer_days.sum())
         dynamics = replace(dynamics, drift_per_day=drift_per_day, jump_hazard_per_day=float(hazard))
     paths = replace(paths, offer=offer, offer_variance=error, steps=steps, dynamics=dynamics)
     if exposure.shape[1] == 1:
@@ -288,5 +297,5 @@ def _refit_variance(compute_evidence: Callable[[float], float], variance: float,
     return min(smoother.average_variance(curve, np.exp(fine), prior_variance), 1.0)
 
 
-def _get_step_days(paths: Paths, now_s: float) -> FloatArray:
+def get_step_days(paths: Paths, now_s: float) -> FloatArray:
     return np.asarray(np.diff(paths.bin_start_s + np.append(paths.bin_start_s[1:], now_s)) / 2 / DAY_S)

@@ -6,7 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray, find_largest
+from fedbandit.learning.estimation.customer_mix import estimate_keyless_shares
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.offer_groups import number_labels
 from fedbandit.learning.estimation.paths import OfferPrior
@@ -24,6 +25,8 @@ MAX_CONTEXT_OFFER_COUNT = 90
 MAX_BRAND_OFFER_COUNT = 300
 BRAND_HISTORY_LENGTH = 2
 """Besides the context, this many ended offers of each current brand stay in the fit, up to that total."""
+MAX_MIX_OFFER_COUNT = 30
+"""So do this many that show the `customer_mix`, because the stores' keyless budgets are spent early."""
 UPCOMING_S = DAY_S
 """Offers that start within this time are in the model already, for the stores that are offline then."""
 
@@ -62,6 +65,8 @@ class Rows(NamedTuple):
     store_counts: FloatArray
     checkouts_per_day: FloatArray
     keyless_shares: FloatArray
+    keyless_gaps: FloatArray
+    """See `customer_mix`."""
     trust: FloatArray
 
     def reduce_noise(self, expected: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -98,7 +103,17 @@ def _find_context_offers(table: EvidenceTable, catalogue: Catalogue, now_s: floa
         for number in numbers.tolist()
         if (brand := brands.get(number)) in counts and next(counts[brand]) < BRAND_HISTORY_LENGTH
     ]
-    return np.union1d(numbers[:MAX_CONTEXT_OFFER_COUNT], np.array(history[:MAX_BRAND_OFFER_COUNT], np.int64))
+    history = [*history[:MAX_BRAND_OFFER_COUNT], *_find_mix_offers(table, numbers[MAX_CONTEXT_OFFER_COUNT:])]
+    return np.union1d(numbers[:MAX_CONTEXT_OFFER_COUNT], np.array(history, np.int64))
+
+
+def _find_mix_offers(table: EvidenceTable, numbers: IntArray) -> IntArray:
+    """Return those of `numbers` that have the most rows both with and without keyless customers."""
+    if not len(numbers):
+        return numbers
+    has_keyless, size = table["keyless_share"] > 0, int(numbers.max()) + 1
+    counts = [np.bincount(table["offer_number"][each], minlength=size)[numbers] for each in (has_keyless, ~has_keyless)]
+    return numbers[find_largest(np.minimum(*counts).astype(float), MAX_MIX_OFFER_COUNT)]
 
 
 def _is_current(offer: Offer, now_s: float) -> bool:
@@ -152,12 +167,16 @@ def prepare_table(
         return PreparedTable(table, offers, previous.rows)
     claims, is_selected = find_time_claims(table, chain), (get_slot_levels(table["slot_id"]) >= 0) == names_levels
     if previous is None or claims != find_time_claims(previous.table, chain):
-        return PreparedTable(table, offers, _select_rows(table, is_selected, offers, chain, claims))
-    slot_ids = np.unique(table["slot_id"][len(previous.table) :])
-    changed = _select_rows(table, is_selected & np.isin(table["slot_id"], slot_ids), offers, chain, claims)
-    is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
-    columns = (np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
-    return PreparedTable(table, offers, Rows._make(columns))
+        rows = _select_rows(table, is_selected, offers, chain, claims)
+    else:
+        slot_ids = np.unique(table["slot_id"][len(previous.table) :])
+        changed = _select_rows(table, is_selected & np.isin(table["slot_id"], slot_ids), offers, chain, claims)
+        is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
+        rows = Rows._make(np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
+    if not names_levels:
+        store_shares = estimate_keyless_shares(table, chain.store_count, len(chain.store_keys))
+        rows = rows._replace(keyless_gaps=store_shares[rows.stores] - rows.keyless_shares)
+    return PreparedTable(table, offers, rows)
 
 
 def _find_expected_rows(table: EvidenceTable) -> BoolArray:
@@ -178,6 +197,9 @@ def _select_rows(
     trust, times_s = compute_trust(table, np.minimum(arrival_s, chain.now_s), chain, claims)
     indexes = np.searchsorted(offers.numbers[:-1], table["offer_number"])
     is_trusted = (trust > MIN_TRUST) & (offers.numbers[indexes] == table["offer_number"])
+    # Only some members of a panel measure each offer, so its range of times must not move a row across a start.
+    start_s = offers.prior.start_s[indexes]
+    times_s = np.where(table["time_s"] >= start_s, np.maximum(times_s, start_s), np.minimum(times_s, start_s - 1))
     table = table[is_trusted]
     counts, count_variance = _clip_to_possible(table, "noised_count", "count_cost")
     sums, sum_variance = _clip_to_possible(table, "noised_sum", "sum_cost")
@@ -198,6 +220,7 @@ def _select_rows(
         store_counts=table["effective_store_count"].astype(float),
         checkouts_per_day=table["checkouts_per_day"].astype(float),
         keyless_shares=table["keyless_share"].astype(float),
+        keyless_gaps=np.zeros(len(table)),
         trust=trust[is_trusted],
     )
 

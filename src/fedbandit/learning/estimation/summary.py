@@ -27,6 +27,7 @@ _MAX_LOWER_ERROR = np.log(1000)
 _LOG_JUMPS = 0.05 * np.arange(-60, 61)
 _JUMP_BIN_ENDS = _LOG_JUMPS + 0.025
 _JUMP_PROBABILITIES = normalize_log_weights(-(_LOG_JUMPS**2) / (2 * constants.STORE.jump_variance))
+_RETURN_FACTOR = np.exp(INTERVAL_SD * np.sqrt(constants.STORE.jump_variance))
 _MAX_LOG_ODDS = 500.0
 MIN_EVIDENCE_TRUST = 0.5
 """An offer or a segment has evidence once the trust of its rows adds up to this."""
@@ -44,6 +45,8 @@ class RateSummary(NamedTuple):
     """Of the error that the offers do not share."""
     lower: FloatArray
     upper: FloatArray
+    eligible_share: FloatArray
+    """Of the checkouts. The rates are those of the eligible ones."""
     delay_log_sd: FloatArray
     """By offer, of the error that it shares with the offers of its window class."""
 
@@ -52,9 +55,18 @@ class RateSummary(NamedTuple):
 
 
 def summarize_rates(
-    fit: Fit, rows: Rows, priors: Sequence[Prior], store_count: int, now_s: float, usable_share: float
+    fit: Fit,
+    rows: Rows,
+    priors: Sequence[Prior],
+    store_count: int,
+    now_s: float,
+    usable_share: float,
+    shock_hazard_per_day: float = constants.SHOCK_HAZARD_PER_DAY,
 ) -> RateSummary:
-    """`usable_share` is that of the checkouts whose customers can still take part in a shared decision."""
+    """`usable_share` is that of the checkouts whose customers can still take part in a shared decision.
+
+    The rows of an offer's earlier runs and campaigns are evidence, but narrow no interval beyond a jump's size.
+    """
     rate, variance = np.array([each.mean_rate for each in priors]), np.array([each.mean_variance for each in priors])
     factor = np.exp(INTERVAL_SD * np.sqrt(variance + fit.paths.level_variance))
     cells = rows.segments * rate.shape[1] + rows.offers
@@ -63,17 +75,21 @@ def summarize_rates(
     # A row from a stock-out does not make the rate more recent.
     np.maximum.at(times_s, rows.offers, np.where(row_trust > MIN_RESOLVED_SHARE**2 * rows.trust, rows.times_s, -np.inf))
     times_s[trust.sum(axis=0) < MIN_EVIDENCE_TRUST] = -np.inf
-    columns = rate, np.sqrt(variance), rate / factor, rate * factor
+    columns = rate, np.sqrt(variance), rate / factor, rate * factor, np.minimum(fit.eligibility.shares, 1.0)
     summary = RateSummary(fit.offers.numbers, times_s, trust >= MIN_EVIDENCE_TRUST, *columns, np.zeros(len(times_s)))
     if not len(cells):
         return summary._replace(upper=np.minimum(summary.upper, 1.0))
 
-    weighted = weigh_rows(rows, fit.paths.find_time_bins(rows.times_s), fit, store_count)
-    observed, expected = (
-        sum_by_index(cells, weighted.weight * each, *rate.shape) + 1e-12
+    weighted = weigh_rows(rows, fit.find_row_bins(rows), fit, store_count)
+    is_current = fit.find_row_bins(rows) >= fit.return_bins[rows.offers]
+    (observed, all_observed), (expected, all_expected) = (
+        [sum_by_index(cells, weighted.weight * each * mask, *rate.shape) + 1e-12 for mask in (is_current, True)]
         for each in (weighted.observed, weighted.expected)
     )
     lower, upper = _bound_ratio(observed.sum(axis=0), expected.sum(axis=0))
+    all_lower, all_upper = _bound_ratio(all_observed.sum(axis=0), all_expected.sum(axis=0))
+    lower = np.maximum(lower, np.minimum(all_lower, 1.0) / _RETURN_FACTOR)
+    upper = np.minimum(upper, np.maximum(all_upper, 1.0) * _RETURN_FACTOR)
     # A segment's few rows would allow any rate, so they count only if they contradict its estimate.
     own_lower, own_upper = _bound_ratio(observed, expected)
     lower = np.where(own_upper < 1, np.minimum(lower, own_lower), lower)
@@ -92,10 +108,10 @@ def summarize_rates(
     sampling_error = np.log(np.maximum(factor, 1 / np.maximum(lower, 1e-9)))
     lower_error = np.sqrt(sampling_error**2 + errors[0] ** 2 + sampling_error * errors[0])
     upper_error = np.hypot(np.log(np.maximum(factor, upper)), errors[1])
-    jump_errors = _bound_recent_jumps(rows, weighted, fit)
+    jump_errors = _bound_recent_jumps(rows, weighted, fit, now_s, shock_hazard_per_day)
     lower_error, upper_error = np.hypot(lower_error, jump_errors[0]), np.hypot(upper_error, jump_errors[1])
     # No row shows how the spent customers, who are the frequent visitors, differ from the others.
-    selection_error = -constants.SELECTION_POWER * np.log(usable_share)
+    selection_error = np.hypot(constants.SELECTION_POWER * np.log(usable_share), _bound_mix_error(rows, weighted, fit))
     lower_error, upper_error = np.hypot(lower_error, selection_error), np.hypot(upper_error, selection_error)
     is_unreported = _find_unreported_offers(rows, weighted, fit, np.exp(np.minimum(shift, 0.0)))
     # A rate near 1 that is mostly extrapolated is the left tail of a curve that does not fit.
@@ -116,25 +132,49 @@ def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray
     return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
 
 
-def _bound_recent_jumps(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
-    """Return how far a jump of all rates, which the walks have not followed yet, lowers and raises the log limits.
+def _bound_mix_error(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
+    """Return, by offer, the error of the step from its rows' customers to all customers."""
+    information, offer_count = weighted.weight * weighted.expected, len(fit.offers.numbers)
+    gaps, totals = (sum_by_index(rows.offers, information * each, offer_count) for each in (rows.keyless_gaps, 1.0))
+    return np.asarray(INTERVAL_SD * np.sqrt(fit.mix.variance) * gaps / (totals + 1e-12))
+
+
+def _bound_recent_jumps(
+    rows: Rows, weighted: WeightedRows, fit: Fit, now_s: float, shock_hazard_per_day: float
+) -> FloatArray:
+    """Return, by offer, how far a jump that the walks have not followed yet lowers and raises the log limits.
 
     The walks are Gaussian, and follow a jump only once it is likelier than not. An interval needs the quantiles of the
-    mixture over the jump's size and time bin. It refers to the time of the newest rows, so later jumps are left out.
+    mixture over the jump's size and time bin. All rates can jump together or one alone, also after the newest row.
     """
-    time_bins, weight = fit.paths.find_time_bins(rows.times_s), weighted.weight * weighted.level_weight
+    time_bins, offer_count = fit.find_row_bins(rows), len(fit.offers.numbers)
+    cells, shape = time_bins * offer_count + rows.offers, (len(fit.paths.bin_start_s), offer_count)
     # The walks wait for a quorum of stores. Fewer may widen an interval, within a jump's size.
     limit = constants.RESIDUAL_LIMIT * np.sqrt(rows.sum_variance + constants.STORE.jump_variance * weighted.expected**2)
-    columns = np.clip(rows.sums, -limit, weighted.expected + limit), weighted.expected, rows.times_s
-    observed, expected, times_s = (np.bincount(time_bins, weight * each) for each in columns)
-    has_rows = (totals := np.bincount(time_bins, weight)) > 0
-    retention = 1 / (1 + constants.CELL_VARIANCE * expected)
-    observed, expected = ((retention * each)[has_rows][:0:-1].cumsum()[::-1, None] for each in (observed, expected))
-    odds = constants.SHOCK_HAZARD_PER_DAY * np.diff(times_s[has_rows] / totals[has_rows]) / DAY_S
-    scores = np.minimum(observed * _LOG_JUMPS - expected * np.expm1(_LOG_JUMPS), _MAX_LOG_ODDS)
-    weights = odds @ np.exp(scores) * _JUMP_PROBABILITIES + (_LOG_JUMPS == 0)
-    limits = np.interp([TAIL_PROBABILITY, 1 - TAIL_PROBABILITY], weights.cumsum() / weights.sum(), _JUMP_BIN_ENDS)
+    columns = np.clip(rows.sums, -limit, weighted.expected + limit), weighted.expected, rows.times_s, 1.0
+    weight = weighted.weight * weighted.level_weight
+    common = np.array([sum_by_index(time_bins, weight * each, shape[0], 1) for each in columns])
+    own = np.array([sum_by_index(cells, weighted.weight * each, *shape) for each in columns])
+    odds = _compute_jump_odds(common, shock_hazard_per_day, now_s)
+    weights = odds + _compute_jump_odds(own, fit.paths.dynamics.jump_hazard_per_day, now_s) + (_LOG_JUMPS == 0)
+    probabilities = [TAIL_PROBABILITY, 1 - TAIL_PROBABILITY]
+    limits = np.array([np.interp(probabilities, each.cumsum() / each.sum(), _JUMP_BIN_ENDS) for each in weights]).T
     return np.asarray(np.maximum([-limits[0], limits[1]] - _JUMP_BIN_ENDS[len(_LOG_JUMPS) // 2], 0.0))
+
+
+def _compute_jump_odds(sums: FloatArray, hazard_per_day: float, now_s: float) -> FloatArray:
+    """Return the posterior odds of each of `_LOG_JUMPS` since the first row, by series.
+
+    `sums` has the weighted observed and expected redemptions, times and rows, each by time bin and series.
+    """
+    observed, expected, time_sums_s, totals = np.pad(sums, ((0, 0), (0, 1), (0, 0)))
+    times_s = np.divide(time_sums_s, totals, np.full(totals.shape, np.nan), where=totals > 0)
+    times_s[-1] = now_s
+    odds = hazard_per_day * np.nan_to_num(np.diff(np.fmax.accumulate(times_s), axis=0)) / DAY_S
+    retention = 1 / (1 + constants.CELL_VARIANCE * expected)
+    observed, expected = ((retention * each)[:0:-1].cumsum(axis=0)[::-1, :, None] for each in (observed, expected))
+    scores = np.minimum(observed * _LOG_JUMPS - expected * np.expm1(_LOG_JUMPS), _MAX_LOG_ODDS)
+    return np.asarray(np.einsum("ts,tsj->sj", odds, np.exp(scores)) * _JUMP_PROBABILITIES)
 
 
 def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> tuple[FloatArray, FloatArray]:
