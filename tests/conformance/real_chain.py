@@ -81,6 +81,8 @@ def compare_runs(figures):
 
 
 class NoDatabase:
+    is_synced = False
+
     def __init__(self, directory):
         pass
 
