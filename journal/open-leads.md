@@ -15,9 +15,6 @@ Independent testers and developers (all models) read these in the code, or saw t
 - Once, with a paused leader and before a fix of the snapshots, only 32 uploads were acknowledged in 23 s.
 - 14 s after slow reads, a worker with `allow_slow_handshakes` had four more descriptors than at its start.
 - In 1 of 38 starts of three replicas, one refused connections, [probably after a port collision](bugs/k96-include-masked.md).
-- A leader whose estimator hangs may keep the leadership for about 1,200 s.
-- A failed tick drops its catalogue confirmations until the stores' next contacts.
-- A change of the epoch within the log may release no held download.
 
 ## Restores and imports
 

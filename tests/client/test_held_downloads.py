@@ -333,6 +333,21 @@ def test_new_models_cause_no_download_above_the_limit(tmp_path, download_interva
     assert not is_bread_active(store)
 
 
+def test_slow_reply_does_not_lengthen_the_wait_for_later_heartbeats(store):
+    def delay_reply(path, status, body):
+        store.link.rewrite_reply = None
+        store.clock.advance_time(14)
+        return status, body
+
+    store.link.rewrite_reply = delay_reply
+    store.client.request_sync()
+    store.run_for(30)
+    store.link.idle_timeout_s = 0
+    pause_bread(store)
+    store.run_for(30)
+    assert not is_bread_active(store)
+
+
 def test_holds_on_a_slow_link_keep_its_timeout(store):
     def delay_reply(path, status, body):
         if decode_message(store.link.exchanges[-1].body, ViewRequest).hold is None:

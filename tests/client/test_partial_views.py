@@ -166,3 +166,15 @@ def test_first_view_needs_no_catalogue_if_the_initial_offers_are_current(tmp_pat
     assert store.status.view_version and sizes[0] < 300
     store.restart_after_crash()
     assert len(list_offer_ids(store)) == 400
+
+
+@pytest.mark.parametrize("download_mode", ["held", "polling"])
+@pytest.mark.parametrize("max_bytes", [1_500, 9_000])
+def test_view_and_acknowledgement_arrive_on_a_link_that_loses_every_whole_model(tmp_path, download_mode, max_bytes):
+    store = create_store(tmp_path, download_mode=download_mode)
+    record_sizes(store, max_bytes=max_bytes)
+    store.serve_customers(4)
+    store.coordinator.apply_change(UpsertOffers(draw_offers(1)))
+    store.coordinator.publish_estimates(random.Random(0).randbytes(20_000))
+    store.run_for(120)
+    assert "offer-0" in list_offer_ids(store) and store.status.acknowledged_sequence == 1

@@ -134,3 +134,9 @@ def test_segments_share_the_compression_of_a_flyer_and_keep_their_patches(coordi
     for store_id, part in parts.items():
         assert poll_patch_part(state, store_id, patch_tag=part.patch_tag, patch_offset=1_000).offset == 1_000
     assert len(patch_calls) == len(SEGMENTS) and len(chunk_calls) < 20 + 2 * len(SEGMENTS)
+
+
+def test_another_epoch_ends_every_hold(coordinator):
+    query = build_query(coordinator.machine.state, CATALOGUE_FORMAT)
+    coordinator.restore_backup(coordinator.create_backup())
+    assert all(group.has_ended for group in request_report(coordinator, query).groups)

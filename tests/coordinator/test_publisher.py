@@ -68,3 +68,20 @@ def test_first_estimate_waits_until_the_replicas_have_corrected_the_time_of_init
         assert not publisher.is_estimation_due(state)
         coordinator.apply(Tick(name, 3, state.time_ms - 86_400_000))
     assert publisher.is_estimation_due(state)
+
+
+def test_estimator_that_hangs_moves_the_leadership_at_its_first_timeout(monkeypatch):
+    def run_child(_function_name, _settings, channel):
+        channel.send_with_attachment = lambda _job, _rows: asyncio.Event().wait()
+        return contextlib.nullcontext()
+
+    async def run_publisher():
+        task = asyncio.create_task(publisher.publish_estimates(leader, False))
+        while leader.start_count < 2 and not task.done():
+            await asyncio.sleep(0)
+
+    leader = Leader()
+    for name, value in {"run_child": run_child, "RESTART_DELAY_S": 0, "JOB_TIMEOUT_S": 0}.items():
+        monkeypatch.setattr(publisher, name, value)
+    asyncio.run(run_publisher())
+    assert leader.transfers == [(1, "the estimator timed out")]

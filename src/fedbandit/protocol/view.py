@@ -58,12 +58,14 @@ class Section:
 
 
 class PatchPart(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A range of a patch of the catalogue, which is compressed with zlib."""
+    """A range of a patch of the catalogue, which is compressed with zlib, or of a model."""
 
     patch_tag: Tag
     patch_bytes: Annotated[int, msgspec.Meta(ge=1, le=MAX_REPLY_BYTES)]
     offset: Count
     data: bytes
+    is_model: bool = False
+    """Only from catalogue format 3 on, for a store that has the catalogue and has lost a reply."""
 
 
 class OfferStatePart(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -38,12 +38,15 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
     for exchange, view in zip(exchanges, views, strict=True):
         known = exchange.request.known
         catalogue = sections_by_tag.get(known.catalogue_tag) if view.catalogue is None else view.catalogue
+        estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
         if part := view.patch_part:
             patches[part.patch_tag][part.offset : part.offset + len(part.data)] = part.data
-            if part.offset + len(part.data) == part.patch_bytes:
+            if part.offset + len(part.data) == part.patch_bytes and part.is_model:
+                estimates = bytes(patches[part.patch_tag])
+                sections_by_tag[compute_tag(estimates)] = estimates
+            elif part.offset + len(part.data) == part.patch_bytes:
                 catalogue = apply_patch(catalogue or b"", zlib.decompress(patches[part.patch_tag]))
                 sections_by_tag[compute_tag(catalogue)] = catalogue
-        estimates = sections_by_tag.get(known.estimates_tag) if view.estimates is None else view.estimates
         has_precursor, hold = bool(part or view.offer_state or view.profile), getattr(exchange.request, "hold", None)
         is_deferred = hold and hold.estimates_delay_s > min(hold.timeout_s, exchange.held_s) and not view.has_sections
         is_lacking = {

@@ -141,7 +141,9 @@ class ViewReceiver:
         if self._catalogue is None:
             raise ProtocolError("the first view has no catalogue")
         self._allowed, self._rules = self._catalogue.catalogue, ()
-        self._offer_state_tag = self._patch_tag = self._patch = b""
+        self._offer_state_tag = b""
+        if not (view.patch_part and view.patch_part.is_model):
+            self._patch_tag = self._patch = b""
         if view.lacks_estimates:
             return Reception(None, self._allowed)
         if self._model is None:
@@ -201,6 +203,12 @@ class ViewReceiver:
             )
         if len(patch := received + part.data) < part.patch_bytes:
             self._patch_tag, self._patch = part.patch_tag, patch
+            return
+        if part.is_model:
+            if compute_tag(patch) != part.patch_tag:
+                raise ProtocolError(f"the parts of the model do not have the tag {part.patch_tag.hex()}")
+            self.decoded_byte_count += len(patch)
+            self._model = ReceivedModel.decode(patch)
             return
         base = b"" if self._catalogue is None else self._catalogue.section.encoded
         encoded = apply_patch(base, self._decompress_section(patch))

@@ -22,6 +22,8 @@ HOLD_GRACE_REAL_S = 5.0
 """After the end of a hold, for the other stores' replies and a quorum read."""
 HEARTBEAT_GRACE_REAL_S = 2.0
 """For an election, during which no quorum read succeeds."""
+MAX_HEARTBEAT_JITTER_REAL_S = 4.0
+"""Only a hold's first heartbeat waits for a round trip, for which one slow reply raises the timeout to 30 s."""
 
 
 class Result(NamedTuple):
@@ -101,7 +103,8 @@ class Exchanger:
         timeout_s = hold.timeout_s + HOLD_GRACE_REAL_S + request.timeout_s
         is_late = to_real_s(now_s - request.sent_s) > timeout_s
         if hold.heartbeat_s and not is_late:
-            timeout_s = hold.heartbeat_s + HEARTBEAT_GRACE_REAL_S + request.timeout_s
+            max_delay_s = MAX_HEARTBEAT_JITTER_REAL_S if self._last_heartbeat_s > request.sent_s else math.inf
+            timeout_s = hold.heartbeat_s + HEARTBEAT_GRACE_REAL_S + min(request.timeout_s, max_delay_s)
             is_late = to_real_s(now_s - max(request.sent_s, self._last_heartbeat_s)) > timeout_s
         if is_late:
             self.close_connection()

@@ -283,7 +283,8 @@ class Synchronizer:
         if not view.has_sections:
             raise ProtocolError(f"the view {view.version} is incomplete, and has no section")
         served, latest = self.view, self.latest_catalogue
-        is_comparable = not view.lacks_catalogue and view.profile is None and view.version.epoch == self._uploader.epoch
+        is_continued = view.lacks_catalogue or view.profile or (view.patch_part and view.patch_part.is_model)
+        is_comparable = not is_continued and view.version.epoch == self._uploader.epoch
         if is_comparable and served and latest and is_restriction(served.catalogue, latest.catalogue):
             self.schedule.record_recall(now_s)
             self.receiver.postpone_estimates()

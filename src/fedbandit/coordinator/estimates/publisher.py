@@ -79,7 +79,7 @@ async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_a
         except OSError as error:
             logger.error("the estimator failed, and restarts in %s s: %r", RESTART_DELAY_S, error)
             basis = group_commit.replicated.machine.state.estimation_basis
-            if basis == failed_basis:  # The last restart has not helped.
+            if basis == failed_basis or isinstance(error, TimeoutError):  # A restart has not helped, or takes as long.
                 await _report_failure(group_commit, str(error) or "the estimator timed out")
                 if time.monotonic() >= next_transfer_s:
                     next_transfer_s = time.monotonic() + TRANSFER_INTERVAL_S

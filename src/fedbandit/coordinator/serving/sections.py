@@ -96,8 +96,10 @@ class SectionCache:
     ) -> ReplySections:
         """`model` is in the store's format."""
         estimates = None if known.estimates_tag == model.tag else model.encoded
+        takes_parts = known.catalogue_format > WHOLE_STATE_FORMAT and known.max_part_bytes < MAX_PART_BYTES
+        is_model_split = takes_parts and len(estimates or b"") > known.max_part_bytes
         if known.catalogue_tag == get_catalogue_tag(catalogue, known):
-            return ReplySections(None, estimates)
+            return _select_model_part(known, model) if is_model_split else ReplySections(None, estimates)
         if known.catalogue_format == WHOLE_CATALOGUE_FORMAT:
             return ReplySections(catalogue.encode_format_1(), estimates)
         patch, offset, is_current = self._select_patch(known, catalogue)
@@ -111,7 +113,8 @@ class SectionCache:
                 return ReplySections(None, None, state, None, True, estimates is not None)
         part = patch.read_part(offset, max_bytes)
         lacks_catalogue = not is_current or remaining_bytes > max_bytes
-        has_space = known.awaits_estimates or remaining_bytes + len(estimates or b"") <= max_bytes
+        has_space = remaining_bytes + len(estimates or b"") <= max_bytes
+        has_space |= known.awaits_estimates and not is_model_split
         if estimates is not None and (lacks_catalogue or not has_space):
             return ReplySections(None, None, None, part, lacks_catalogue, True)
         return ReplySections(None, estimates, None, part, lacks_catalogue)
@@ -171,6 +174,14 @@ class SectionCache:
         pieces = compress_chunks(chunks, deflate_once)
         starts = list(itertools.accumulate(map(len, pieces), initial=0))
         return _Patch(compute_tag(b"".join(pieces)), pieces, starts), len(pieces[0]) + 48 * len(pieces)
+
+
+def _select_model_part(known: KnownSections, model: Section) -> ReplySections:
+    is_begun = known.patch_tag == model.tag and known.patch_offset < len(model.encoded)
+    offset = known.patch_offset if is_begun else 0
+    end = offset + known.max_part_bytes
+    part = PatchPart(model.tag, len(model.encoded), offset, model.encoded[offset:end], is_model=True)
+    return ReplySections(patch_part=part, lacks_estimates=end < len(model.encoded))
 
 
 def get_catalogue_tag(catalogue: StoreCatalogue, known: KnownSections) -> bytes:

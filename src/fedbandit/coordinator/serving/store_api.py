@@ -333,7 +333,8 @@ def build_view(state: CoordinatorState, account: Account, request: StoreRequest,
     has_new_profile = profile is not None and bool(known.served_epoch)  # It can withdraw offers, like a patch.
     if has_new_profile and len(sections.estimates or b"") > MAX_HELD_RECALL_BYTES:
         sections = sections._replace(estimates=None, lacks_estimates=True)
-    must_be_small = known.max_part_bytes < MAX_PART_BYTES and (has_new_profile or not has_catalogue)
+    has_part = has_new_profile or not has_catalogue or sections.patch_part is not None
+    must_be_small = has_part and known.max_part_bytes < MAX_PART_BYTES
     checksum: Any = (segment.row_count, segment.fingerprint)  # Encodes like a `Checksum`, which is slower to create.
     for name in account.past_segments:
         checksum = state.segments[name].checksum.add(Checksum(*checksum))
