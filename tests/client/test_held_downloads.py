@@ -341,7 +341,7 @@ def test_slow_reply_does_not_lengthen_the_wait_for_later_heartbeats(store):
 
     store.link.rewrite_reply = delay_reply
     store.client.request_sync()
-    store.run_for(30)
+    store.run_for(45)  # The slow reply, and the next hold's first heartbeat.
     store.link.idle_timeout_s = 0
     pause_bread(store)
     store.run_for(30)
