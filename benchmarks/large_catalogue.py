@@ -94,10 +94,10 @@ class CheckoutDriver:
 
 
 @contextmanager
-def start_launch(offer_count: int, duration_s: float) -> Iterator[tuple[CheckoutDriver, Path]]:
+def start_launch(offer_count: int, duration_s: float, **options) -> Iterator[tuple[CheckoutDriver, Path]]:
     """Yield the first store's `store.toml` too. Each other store uploads once within `duration_s`."""
     with tempfile.TemporaryDirectory() as name:
-        chain = create_chain(Path(name) / "chain", STORE_COUNT, offer_count, replica_count=1, worker_count=1)
+        chain = create_chain(Path(name) / "chain", STORE_COUNT, offer_count, replica_count=1, worker_count=1, **options)
         write_store_files(Path(name) / "stores", [chain.first_store_config])
         load = Load(chain.admin_config.replica_urls, chain.admin_config.ca_certificate, chain.exchanges[1:], duration_s)
         with LocalCluster(chain.replica_config_paths):

@@ -6,7 +6,7 @@ import multiprocessing
 import os
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -37,9 +37,16 @@ class Chain:
 
 
 def create_chain(
-    directory: Path, store_count: int, offer_count: int, exchange_count: int | None = None, **deployment_options
+    directory: Path,
+    store_count: int,
+    offer_count: int,
+    exchange_count: int | None = None,
+    edit_offer: Callable[[Offer], Offer] = lambda offer: offer,
+    **deployment_options,
 ) -> Chain:
-    offers = tuple(Offer(f"offer-{index:04}", name=f"Coupon number {index}") for index in range(offer_count))
+    offers = tuple(
+        edit_offer(Offer(f"offer-{index:04}", name=f"Coupon number {index}")) for index in range(offer_count)
+    )
     options = DeploymentOptions(catalogue=Catalogue(offers), **deployment_options)
     stores = {f"store-{index:06}": f"segment-{index % SEGMENT_COUNT}" for index in range(store_count)}
     deployment = create_deployment(directory, options, stores, write_store_files=False)

@@ -302,6 +302,31 @@ def test_directory_and_concatenation_give_the_same_sum_in_small_buffers(tmp_path
     assert "there is no .csv file" in run_totals(tmp_path / "empty", exit_code=1)
 
 
+def test_later_export_that_is_sorted_by_offer_replaces_an_earlier_one(tmp_path):
+    def list_rows(offer_ids, event_count):
+        revision = f"r{1:012x}-{event_count}"
+        return [TotalsRow("1", date(2027, 3, day), each, 2, 1, revision) for each in offer_ids for day in (1, 2)]
+
+    later = write_export(tmp_path / "later.csv", list_rows("ab", 6))
+    paths = [
+        write_export(tmp_path / "earlier.csv", list_rows("a", 3)),
+        later,
+        shutil.copy(later, tmp_path / "copy.csv"),
+    ]
+    assert run_totals(*paths, "--by=offer_id")[1:] == [["a", "4", "2"], ["b", "4", "2"]]
+
+
+@settings(deadline=None, derandomize=True)
+@given(st.integers(0, 400), st.integers(0, 20), st.binary(max_size=6))
+def test_damaged_export_gives_a_sum_or_an_error_that_names_it(tmp_path_factory, start, length, inserted):
+    cell = f"{REVISION}/R{'a' * 11} r{2:012x}-3:1:1/R{'a' * 11}"
+    rows = [TotalsRow("1", date(2027, 3, day), offer_id, 5, 4, cell) for day in (1, 2) for offer_id in "ab"]
+    content = (path := write_export(tmp_path_factory.mktemp("bill") / "a.csv", rows)).read_bytes()
+    path.write_bytes(content[:start] + inserted + content[start + length :])
+    result = CliRunner().invoke(main, ["coupons", "totals", str(path)], catch_exceptions=False)
+    assert result.exit_code == 0 or "a.csv" in result.stderr
+
+
 @pytest.mark.parametrize(("series_count", "fingerprint_count"), [(1, 0), (1, 9_000), (3_000, 1), (3, 1_500)])
 def test_revision_cells_fit_a_spreadsheet_and_keep_every_count(series_count, fingerprint_count):
     parts = [

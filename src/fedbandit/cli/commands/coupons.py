@@ -177,8 +177,10 @@ def print_totals(
     key_names = tuple(dict.fromkeys(key_names)) or totals_files.KEY_NAMES[1:]
     with closing(TotalsSum(key_names, first, last)) as totals:
         for path in itertools.chain(*(_list_csv_files(each) if each.is_dir() else [each] for each in paths)):
-            is_store = _is_store_config(path)
-            totals.add_file(path, [_read_store_rows(path)] if is_store else totals_files.read_file_parts(path, options))
+            if _is_store_config(path):
+                totals.add_file(path, [_read_store_rows(path)])
+            else:
+                totals.add_file(path, totals_files.read_file_parts(path, options, totals.register_text))
         if not totals.file_count:
             raise click.ClickException(f"there is no .csv file in {', '.join(map(str, paths))}")
         _print_csv((*key_names, *totals_files.COUNT_NAMES), totals.compute_sums())

@@ -8,11 +8,11 @@ import functools
 import io
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 from fedbandit.client.coupons.revisions import parse_revisions
 from fedbandit.protocol.errors import InputError
@@ -41,7 +41,8 @@ _ID_CELL = '([^",\n]*+|"(?:[^"\n]|"")*+")'
 _EXPORT_LINE = re.compile(
     rf"^(?!,){_ID_CELL},({_DAY}),{_ID_CELL},(-?[0-9]{{1,15}}),(-?[0-9]{{1,15}}),(r[^,\r\n]++)\n", re.MULTILINE
 )
-_STORE_DAY = re.compile(rf".*?,{_DAY},".encode())
+_STORE_DAY_LINES = re.compile(rf"^((.{{1,300}}?,{_DAY},).*+\n(?:\2.*+\n)*+)".encode(), re.MULTILINE)
+"""Consecutive lines of one store and day, and their common start."""
 
 
 class TotalsRow(NamedTuple):
@@ -66,17 +67,22 @@ def format_csv(names: Sequence[str], rows: Iterable[Sequence[object]]) -> Iterat
         yield output.getvalue().encode()
 
 
-def read_file_parts(path: Path, options: CsvOptions) -> Iterator[list[TotalsRow]]:
+def read_file_parts(path: Path, options: CsvOptions, is_new: Callable[[bytes], bool]) -> Iterator[list[TotalsRow]]:
     """Yield lists of rows, each with whole days of stores. Concatenated exports can have any size.
 
-    An export that is unchanged takes a tenth of the time of a file that a spreadsheet program has saved.
+    Daily exports mostly repeat each other, so a store's day is skipped unless `is_new` is true for its lines.
     """
     with path.open("rb") as file:
         if (header := file.readline(len(_EXPORT_HEADER))) != _EXPORT_HEADER:
             yield read_file_rows(UploadedFile(str(path), header + file.read(MAX_FILE_BYTES)), options)
             return
-        for line_number, content in _split_exports(iter(functools.partial(file.readline, MAX_FILE_BYTES), b"")):
-            if (rows := _parse_export(content)) is None:
+        for line_number, content in _split_exports(file):
+            days = _STORE_DAY_LINES.findall(content)
+            is_grouped = len({key for _, key in days}) == len(days) and sum(len(each) for each, _ in days) == len(
+                content
+            )
+            new_content = b"".join(lines for lines, _ in days if is_new(lines)) if is_grouped else content
+            if (rows := _parse_export(new_content)) is None:
                 name = str(path) if line_number == 1 else f"{path} (with line {line_number} as line 1)"
                 rows = read_file_rows(UploadedFile(name, header + content), replace(options, encoding="utf-8"))
             yield rows
@@ -124,23 +130,20 @@ def read_file_rows(path: InputFile, options: CsvOptions) -> list[TotalsRow]:
     return table.parse_rows(parse_row)
 
 
-def _split_exports(lines: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
-    """Take the lines after the first header. Yield the number of the line before each part, and the part."""
-    part, previous_line, start_number = bytearray(), b"", 1
-    for number, line in enumerate(lines, 2):
-        is_header = line == _EXPORT_HEADER
-        if is_header or (len(part) > MAX_PART_BYTES and _find_store_day(line) != _find_store_day(previous_line)):
-            yield start_number, bytes(part)
-            part, start_number = bytearray(), number - (not is_header)
-        if not is_header:
-            part += (previous_line := line)
-            if len(part) > MAX_FILE_BYTES:
-                break  # `read_table` refuses it.
-    yield start_number, bytes(part)
-
-
-def _find_store_day(line: bytes) -> bytes | None:
-    return match[0] if (match := _STORE_DAY.match(line)) else None
+def _split_exports(file: BinaryIO) -> Iterator[tuple[int, bytes]]:
+    """Read on from the first header. Yield the number of the line before each part, and the part."""
+    rest, line_number = b"", 1
+    while len(rest) <= MAX_FILE_BYTES and (data := file.read(MAX_PART_BYTES)):  # `read_table` refuses a larger rest.
+        *parts, rest = (rest + data).split(_EXPORT_HEADER)
+        for part in parts:
+            yield line_number, part
+            line_number += part.count(b"\n") + 1
+        if len(rest) > MAX_PART_BYTES and (
+            end := max((each.start() for each in _STORE_DAY_LINES.finditer(rest)), default=0)
+        ):
+            yield line_number, rest[:end]
+            rest, line_number = rest[end:], line_number + rest.count(b"\n", 0, end)
+    yield line_number, rest
 
 
 def _parse_export(content: bytes) -> list[TotalsRow] | None:

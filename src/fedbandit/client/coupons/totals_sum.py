@@ -6,6 +6,7 @@ Invariants:
 """
 
 import functools
+import hashlib
 import itertools
 import os
 import sqlite3
@@ -29,6 +30,7 @@ _SCHEMA = """
 PRAGMA journal_mode = OFF;
 PRAGMA cache_size = -131072;
 CREATE TABLE files (path BLOB PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE texts (digest BLOB PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE series (day TEXT, series_id TEXT, store_key TEXT, body BLOB, UNIQUE (series_id, day));
 CREATE INDEX stores ON series (store_key);
 CREATE TABLE sums (a TEXT, b TEXT, c TEXT, prints INTEGER, redemptions INTEGER, PRIMARY KEY (a, b, c)) WITHOUT ROWID;
@@ -93,6 +95,11 @@ class TotalsSum:
                     for (day, series_id, _), series in self._group_rows(path, rows).items():
                         if day >= self._first_day or any(series.fingerprints.values()):
                             self._add_series(day, series_id, series)
+
+    def register_text(self, text: bytes) -> bool:
+        """Return whether it is new."""
+        digest = hashlib.sha256(text).digest()[:16]
+        return bool(self._database.execute("INSERT OR IGNORE INTO texts VALUES (?)", [digest]).rowcount)
 
     def compute_sums(self) -> Iterator[tuple[object, ...]]:
         """Return the keys, the prints and the redemptions, in the order of the keys. Call it once."""
