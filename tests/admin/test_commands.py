@@ -211,6 +211,10 @@ def test_privacy_mode_survives_new_files_and_tokens(chain, tmp_path):
     chain.run_command("stores", "write-configs")
     assert list_keys() == [key, None, key]
     assert read_store_config(chain.get_store_path("002")) == chain.deployment.store_configs["002"]
+    assert "002" in chain.run_command("stores", "set-privacy", "distributed")
+    assert list_keys() == [key, None, key]
+    chain.run_command("stores", "set-privacy", "distributed", "--all")
+    assert list_keys() == [key] * 3
 
 
 def test_budget_of_a_store_that_has_uploaded_can_change(chain):

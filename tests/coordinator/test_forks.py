@@ -154,6 +154,19 @@ def test_rotation_in_the_other_history_does_not_undo_a_revocation(tmp_path):
     assert accounts["b"].missing_count == 1
 
 
+def test_change_in_a_log_from_before_a_restore_is_named_once_if_the_later_epoch_overrides_it(tmp_path):
+    fork = Fork(tmp_path)
+    fork.start_epoch()
+    fork.apply_change(changes.UpdateOffers(("tea",), value=2.0))
+    fork.save_settings()
+    fork.roll_back()
+    fork.apply_change(changes.UpdateOffers(("tea",), value=3.0))
+    fork.apply_change(changes.UpdateOffers(("coffee",), is_paused=True))
+    (entry,) = fork.start_epoch().overridden
+    assert b'"value":3.0' in entry.head and fork.chain.state.catalogue.offers[1].is_paused
+    assert not fork.start_epoch().overridden
+
+
 def test_change_in_a_new_epoch_keeps_the_copy_that_the_epoch_lacks(tmp_path):
     fork = Fork(tmp_path)
     fork.apply_change(changes.UpdateOffers(("tea",), is_paused=True), is_recorded=False)

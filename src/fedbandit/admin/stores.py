@@ -270,6 +270,12 @@ def _issue_tokens(session: AdminSession, store_ids: Sequence[str]) -> dict[str, 
     return {store_id: hash_token(token) for store_id, token in tokens.items()}
 
 
+def list_masking_ids(session: AdminSession, stores: Sequence[StoreRecord]) -> set[str]:
+    """Return those of `stores` whose recorded mode is distributed privacy."""
+    tokens_by_store = session.tokens.list_tokens(store.store_id for store in stores)
+    return {store_id for store_id, issued in tokens_by_store.items() if issued[-1].privacy.aggregator_key}
+
+
 def set_aggregator_key(session: AdminSession, stores: Sequence[StoreRecord], aggregator_key: str | None) -> None:
     """Record the privacy mode of `stores`, revoked or not, and write it to their files. Tokens and budgets stay."""
     tokens_by_privacy = defaultdict(list)

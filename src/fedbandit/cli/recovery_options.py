@@ -96,6 +96,12 @@ def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str |
             "the same value, the later change holds; see `fedbandit changes list`.",
             err=True,
         )
+    for entry in report.overridden:
+        click.echo(
+            f"Warning: {entry.action} by {entry.user} at {format_minute(entry.time_ms / 1000)} may be lost, because a "
+            f"later epoch had set the same value; repeat it. It changed {entry.head.decode()[:200].strip()}",
+            err=True,
+        )
     if report.missing_change_count:
         click.echo(f"Warning: {report.missing_change_count:,} operator changes have no record here.", err=True)
     if overlap_count := sum(account.previous_token_hash is not None for account in state.accounts.values()):

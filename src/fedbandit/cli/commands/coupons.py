@@ -24,7 +24,7 @@ from fedbandit.client.results import OutcomeResult, SaveProgress
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.store_client import StoreClient, load_store_config
 from fedbandit.client.terminal.connection import AgentEndpoint, AgentError
-from fedbandit.protocol.files import has_file, write_private_file
+from fedbandit.protocol.files import create_directory_durably, has_file, sync_paths, write_private_file
 from fedbandit.spreadsheets.readers import CsvOptions, read_stores
 
 AGENT_TIMEOUT_S = 30.0
@@ -72,9 +72,10 @@ def split_coupons(csv_paths: tuple[Path, ...], stores_path: Path, output_directo
         raise click.UsageError(f"--output {output_directory} is not empty, and its files may not be imported yet")
     coupons = (coupon for path in csv_paths for coupon in settlement.read_settlement(path, encoding))
     files = settlement.split_settlement(coupons, read_stores(stores_path, CsvOptions(encoding)))
-    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory_durably(output_directory, 0o700)
     for name, outcomes in files.items():
         write_private_file(output_directory / name, settlement.format_settlement(outcomes.items()).encode())
+    sync_paths([*(output_directory / name for name in files), output_directory], output_directory)
     click.echo(f"Wrote {sum(map(len, files.values())):,} coupons to {len(files):,} files in {output_directory}.")
     if unknown := files.get(settlement.UNKNOWN_STORES_FILE_NAME):
         name = settlement.UNKNOWN_STORES_FILE_NAME

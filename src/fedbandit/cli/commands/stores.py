@@ -29,6 +29,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     ConfirmNewStores,
     SetExcluded,
     SetStoreToken,
+    format_ids,
 )
 from fedbandit.protocol import limits
 from fedbandit.protocol.errors import InputError
@@ -139,13 +140,22 @@ def write_configs(store_ids: tuple[str, ...], urls: tuple[str, ...], session: Ad
 @command.command("set-privacy")
 @click.argument("mode", type=click.Choice(["local", "distributed"]))
 @_store_ids_argument
+@click.option("--all", "includes_local", is_flag=True, help="In a chain that mixes the modes, also the local stores.")
 @deployment_session_option
-def set_privacy(mode: str, store_ids: tuple[str, ...], session: AdminSession) -> None:
-    """Write store.toml with another privacy mode, by default for every store. Tokens and budgets stay."""
+def set_privacy(mode: str, store_ids: tuple[str, ...], includes_local: bool, session: AdminSession) -> None:
+    """Write store.toml with another privacy mode, by default for every store. Tokens and budgets stay.
+
+    In a chain that mixes the modes, `distributed` without IDs only gives the masking stores the present key.
+    """
     aggregator_key = session.client.config.privacy.aggregator_key if mode == "distributed" else None
     if mode == "distributed" and aggregator_key is None:
         raise InputError("the chain has no aggregator; run `fedbandit aggregator connect LINK.toml` first")
     records = _get_stores(session, store_ids)
+    if mode == "distributed" and not (store_ids or includes_local):
+        masking_ids = stores.list_masking_ids(session, records)
+        if masking_ids and (local_ids := [each.store_id for each in records if each.store_id not in masking_ids]):
+            records = [each for each in records if each.store_id in masking_ids]
+            click.echo(f"Local privacy stays, unless you name the stores or add --all: {format_ids(local_ids)}")
     stores.set_aggregator_key(session, records, aggregator_key)
     _write_configs(session, records)
     click.echo(f"A store uses {mode} privacy once it has its new file and has restarted its client.")

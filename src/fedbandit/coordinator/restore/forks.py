@@ -69,6 +69,22 @@ def compute_write_times(entries: Iterable[AuditEntry]) -> dict[Field, int]:
     return times_ms
 
 
+def list_overridden_entries(trail: AuditTrail) -> list[AuditEntry]:
+    """Return the changes whose value an *earlier* change of a later epoch has replaced.
+
+    A log that was rolled back to before a restore goes on in its old epoch, and the later epoch has priority.
+    """
+    last_entries: dict[Field, AuditEntry] = {}
+    overridden: dict[Field, AuditEntry] = {}
+    for entry in trail:
+        for field in compute_write_times([entry]):
+            previous = overridden.pop(field, None) or last_entries.get(field)
+            if previous is not None and previous.epoch < entry.epoch and previous.time_ms > entry.time_ms:
+                overridden[field] = previous
+            last_entries[field] = entry
+    return sorted(set(overridden.values()), key=lambda entry: entry.key)
+
+
 def merge_fork(copy: Settings, current: Settings, fork: tuple[int, int]) -> Settings:
     """Return `copy` with the changes of both. `current` has all stores, and `fork` is the result of `find_fork`."""
     entries = list_missing_entries(copy.audit_trail, current.audit_trail, fork)

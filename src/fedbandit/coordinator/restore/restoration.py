@@ -14,13 +14,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.differences import REDACTED, Difference, Origin, build_entry, encode_entry
-from fedbandit.coordinator.audit.trail import AuditTrail, add_entry
+from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail, add_entry
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply_change, record_outcome, write_plan
 from fedbandit.coordinator.restore.change_record import ChangeRecord
 from fedbandit.coordinator.restore.epochs import capture_settings, merge_settings
-from fedbandit.coordinator.restore.forks import compute_write_times, find_fork, merge_fork
+from fedbandit.coordinator.restore.forks import compute_write_times, find_fork, list_overridden_entries, merge_fork
 from fedbandit.coordinator.restore.late_settings import list_writes, record_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
@@ -52,6 +52,8 @@ class RestoreReport:
     """Changes that preceded a repeated one, and of which nothing is known."""
     forks: list[tuple[int, int]] = field(default_factory=list)
     """The first position of each pair of histories that have numbered different changes alike."""
+    overridden: list[AuditEntry] = field(default_factory=list)
+    """See `list_overridden_entries`. Only those that this restore has brought together."""
     skipped: list[tuple[ChangeRecord, str]] = field(default_factory=list)
     """Each with the reason."""
     revoked_store_ids: list[str] = field(default_factory=list)
@@ -70,6 +72,7 @@ def restore_state(
     if unix_time_s < known_epoch - MAX_EPOCH_STEP:  # The clock cannot tell two restores from the same sources apart.
         known_epoch += secrets.randbelow(MAX_EPOCH_STEP)
     recovery = start_epoch(state, unix_time_s=max(unix_time_s, known_epoch + 1))
+    trails = [state.audit_trail, *(each.audit_trail for each in sources.settings)]
     corrections = _repeat_time_correction(state, sources)
     forked_copies = []
     for settings in sources.settings:
@@ -95,6 +98,9 @@ def restore_state(
         else:
             report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
     _merge_forks(state, recovery, forked_copies, forked_records, report)
+    if overridden := list_overridden_entries(state.audit_trail):
+        known_ids = {entry.command_id for trail in trails for entry in list_overridden_entries(trail)}
+        report.overridden = [entry for entry in overridden if entry.command_id not in known_ids]
     if admin_token_hash is not None:
         state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
     _record_restore(state, source_fields, unix_time_s, has_new_admin_token=admin_token_hash is not None)
