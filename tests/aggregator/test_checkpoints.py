@@ -17,7 +17,7 @@ from fedbandit.server.http import hash_token
 from fedbandit.server.ingress import MAX_AUTHORIZED_BODY_BYTES
 from tests.aggregator.harness import MEMO_KEY, InMemoryDriver, add_no_noise, close_batch
 from tests.aggregator.test_cohorts import add_noise, upload_masked
-from tests.aggregator.test_restores import LARGE_BUDGET, create_parties, set_checkpoint_interval
+from tests.aggregator.test_restores import LARGE_BUDGET, create_parties, merge_increments, set_checkpoint_interval
 
 STORE_IDS = [f"店舗-{index}" for index in range(6)]
 
@@ -89,3 +89,15 @@ def test_largest_batch_with_the_largest_segment_fits_a_request_and_a_reply():
     request = build_request(close_batch(coordinator.state, coordinator.apply), MEMO_KEY, add_no_noise)
     assert len(request.list_members()) == len(store_ids) and request.is_checkpoint
     assert 8 * 2**20 < len(request.memo) < len(encode_message(request)) < MAX_AUTHORIZED_BODY_BYTES < MAX_BATCH_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint has only the totals of deleted batches")
+@set_checkpoint_interval(2)
+def test_old_backup_recovers_the_evidence_of_deleted_batches():
+    coordinator, aggregator = create_parties()
+    backup = coordinator.create_backup()
+    merge_increments(coordinator, aggregator, range(1, 9))
+    expected_byte_count = len(coordinator.state.evidence)
+    coordinator.restore_backup(backup)
+    InMemoryDriver(coordinator, aggregator).run_steps()
+    assert len(coordinator.state.evidence) == expected_byte_count

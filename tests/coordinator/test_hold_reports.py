@@ -140,3 +140,20 @@ def test_another_epoch_ends_every_hold(coordinator):
     query = build_query(coordinator.machine.state, CATALOGUE_FORMAT)
     coordinator.restore_backup(coordinator.create_backup())
     assert all(group.has_ended for group in request_report(coordinator, query).groups)
+
+
+def test_segments_whose_catalogues_have_one_tag_are_each_retained_once(coordinator, monkeypatch):
+    coordinator.apply_change(UpdateOffers(tuple(SEGMENTS), is_paused=True))
+    state, calls = coordinator.machine.state, record_calls(monkeypatch, "add_catalogue", sections.BaseCatalogues)
+    assert len({store_api.get_catalogue(state, state.accounts[each]).tag for each in SEGMENTS * 3}) == 1
+    assert len(calls) == len(SEGMENTS)
+
+
+def test_oldest_catalogues_are_evicted_but_never_the_last_two(coordinator, monkeypatch):
+    monkeypatch.setattr(store_api, "_section_cache", sections.SectionCache(max_bytes=1))
+    state, store_id, tags = coordinator.machine.state, SEGMENTS[0], []
+    for index in range(4):
+        coordinator.apply_change(UpdateOffers((f"offer-{index}",), is_paused=True))
+        tags.append(store_api.get_catalogue(state, state.accounts[store_id]).tag)
+    sizes = [poll_patch_part(state, store_id, catalogue_tag=tag).patch_bytes for tag in tags[:-1]]
+    assert [size < 150 for size in sizes] == [False, False, True]

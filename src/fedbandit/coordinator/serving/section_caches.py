@@ -17,28 +17,32 @@ class BaseCatalogues:
     def __init__(self, max_bytes: int) -> None:
         self._max_bytes = max_bytes
         self._catalogues: dict[bytes, StoreCatalogue] = {}
-        self._tags: dict[EncodedOffers, list[bytes]] = {}
+        self._by_offers: dict[EncodedOffers, set[StoreCatalogue]] = {}
         self.find_catalogue = self._catalogues.get
+
+    def has_catalogue(self, catalogue: StoreCatalogue) -> bool:
+        """By identity. Segments whose own offers are all paused have different objects with one tag."""
+        return catalogue in self._by_offers.get(catalogue.offers, ())
 
     def add_catalogue(self, catalogue: StoreCatalogue) -> bool:
         """Return whether it is the first with its `offers`."""
-        is_first = catalogue.offers not in self._tags
+        is_first = catalogue.offers not in self._by_offers
         self._catalogues[catalogue.tag] = catalogue
-        self._tags.setdefault(catalogue.offers, []).append(catalogue.tag)
+        self._by_offers.setdefault(catalogue.offers, set()).add(catalogue)
         if is_first:
             self._evict_catalogues()
         return is_first
 
     def _evict_catalogues(self) -> None:
-        sizes = [offers.byte_count + len(tags) * ENTRY_OVERHEAD_BYTES for offers, tags in self._tags.items()]
+        sizes = [offers.byte_count + len(each) * ENTRY_OVERHEAD_BYTES for offers, each in self._by_offers.items()]
         excess_bytes = sum(sizes) - self._max_bytes
-        for offers, size in zip(list(self._tags)[:-2], sizes, strict=False):
+        for offers, size in zip(list(self._by_offers)[:-2], sizes, strict=False):
             if excess_bytes <= 0:
                 return
             excess_bytes -= size
-            for tag in self._tags.pop(offers):
-                if tag in self._catalogues and self._catalogues[tag].offers is offers:
-                    del self._catalogues[tag]
+            for catalogue in self._by_offers.pop(offers):
+                if self._catalogues.get(catalogue.tag) is catalogue:
+                    del self._catalogues[catalogue.tag]
 
 
 class GenerationalCache:

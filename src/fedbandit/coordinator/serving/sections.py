@@ -69,7 +69,7 @@ class SectionCache:
 
     def retain_catalogue(self, catalogue: StoreCatalogue) -> None:
         """Keep the current `catalogue` as a base for later patches."""
-        if self._bases.find_catalogue(catalogue.tag) is not catalogue:
+        if not self._bases.has_catalogue(catalogue):
             if self._bases.add_catalogue(catalogue):
                 self._cache.start_generation()
             self._cache.reserved_bytes += RESERVED_COPY_COUNT * sum(map(len, catalogue.list_items()))
