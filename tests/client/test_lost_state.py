@@ -1,4 +1,4 @@
-"""A store that has lost its state directory cannot know which customers it has charged."""
+"""A store that has lost its state directory knows whom it has charged only from the copy beside store.toml."""
 
 import pytest
 
@@ -18,5 +18,15 @@ def test_store_without_its_state_directory_shares_again_only_after_a_renewal(tmp
     assert list_sums(store) == [] and store.status.is_budget_exhausted
     store.skip_time(2 * DAY_S)
     store.run_for(120)
+    upload_round(store)
+    assert list_sums(store) == expected_sums
+
+
+@pytest.mark.parametrize(("ca_certificate", "expected_sums"), [("", [0]), ("another chain's", [])])
+def test_copy_beside_the_configuration_lets_uncharged_customers_share(tmp_path, ca_certificate, expected_sums):
+    coordinator, config_path = Coordinator(ManualClock()), tmp_path / "store.toml"
+    upload_round(open_store(tmp_path / "lost", coordinator, config_path=config_path))
+    config = create_config(ca_certificate=ca_certificate)
+    store = open_store(tmp_path / "new", coordinator, config=config, config_path=config_path)
     upload_round(store)
     assert list_sums(store) == expected_sums

@@ -95,6 +95,7 @@ class StoreClient:
         planner: StorePlanner | None = None,
         start_thread: bool = True,
         terminals: TerminalRegistry | None = None,
+        config_path: Path | None = None,
     ) -> None:
         """The parameters after `decision_log_path` are for the agent, simulations and tests. No file sets them."""
         if start_thread:
@@ -137,7 +138,9 @@ class StoreClient:
         )
         self._database: Database = self.database_class(state_directory)
         copy_detector = self._dependencies.copy_detector
-        self._writer = StateWriter(config, state_directory, self._database, copy_detector, is_threaded=has_workers)
+        self._writer = StateWriter(
+            config, state_directory, self._database, copy_detector, is_threaded=has_workers, config_path=config_path
+        )
         try:
             self._engine = Engine(self._load_components(config, state_directory))
         except BaseException:
@@ -164,7 +167,7 @@ class StoreClient:
     def open(cls, config_path: str | os.PathLike[str], **options: Any) -> Self:
         """Open the store that `store.toml` describes, without waiting for the network. `options` go to `__init__`."""
         config, state_directory = load_store_config(Path(config_path))
-        return cls(config, state_directory, **options)
+        return cls(config, state_directory, config_path=Path(config_path), **options)
 
     def select_offer(
         self,

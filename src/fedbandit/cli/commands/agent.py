@@ -66,7 +66,9 @@ def command(
     terminals = TerminalRegistry(state_directory)
     with (
         suppress(KeyboardInterrupt),
-        StoreClient(config, state_directory, decision_log_path=decision_log_path, terminals=terminals) as client,
+        StoreClient(
+            config, state_directory, decision_log_path=decision_log_path, terminals=terminals, config_path=config_path
+        ) as client,
         ExitStack() as stack,
     ):
         if not client.get_status().unreleased_decision_count:

@@ -45,11 +45,12 @@ class StateWriter:
         copy_detector: CopyDetector,
         *,
         is_threaded: bool,
+        config_path: Path | None = None,
     ) -> None:
         self._path = directory.absolute() / FILE_NAME
         self._database, self._copy_detector = database, copy_detector
         self._overflow = OverflowFile(directory)
-        self.charge_backup = ChargeBackup(config, database, directory)
+        self.charge_backup = ChargeBackup(config, database, directory, config_path)
         self._migration_context = MigrationContext(config, lambda: database.read_rows(Table.INCREMENTS, 0, -1).values())
         self._recall_file = RecallFile(directory, config)
         self._database_worker = Worker("fedbandit-database", is_threaded=is_threaded)
