@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import re
+import time
 from datetime import date
 
 import pytest
@@ -59,14 +60,51 @@ class Window:
 
     def press_keys(self, *keys):
         """Type into the focused element, and wait for the next page."""
+        self.navigate_by(lambda: self.browser.switch_to.active_element.send_keys(*keys))
 
+    def navigate_by(self, action):
         def has_navigated():
             with contextlib.suppress(WebDriverException):
                 return self.browser.execute_script("return !window.isOld && document.readyState === 'complete'")
 
         self.browser.execute_script("window.isOld = true")
-        self.browser.switch_to.active_element.send_keys(*keys)
+        action()
         wait_until(has_navigated)
+
+    def locate_control(self, selector):
+        """Return its centre, once it takes clicks."""
+        script = """const element = document.querySelector(arguments[0]);
+            element.scrollIntoView({ block: "nearest" });
+            const box = element.getBoundingClientRect(), point = [box.x + box.width / 2, box.y + box.height / 2];
+            return document.elementFromPoint(...point) === element && point"""
+        return wait_until(lambda: self.browser.execute_script(script, selector))
+
+    def click_point(self, x, y, click_count=1):
+        for event_type in ("mousePressed", "mouseReleased"):
+            event = {"type": event_type, "x": x, "y": y, "button": "left", "clickCount": click_count}
+            self.browser.execute_cdp_cmd("Input.dispatchMouseEvent", event)
+
+    def click_control(self, selector):
+        self.navigate_by(lambda: self.click_point(*self.locate_control(selector)))
+
+    def double_click(self, selector, gap_s):
+        """The second click reaches whichever page is shown `gap_s` after the first."""
+
+        def click_twice():
+            point = self.locate_control(selector)
+            second_click_s = time.monotonic() + gap_s
+            self.click_point(*point)
+            time.sleep(max(0, second_click_s - time.monotonic()))
+            self.click_point(*point, click_count=2)
+
+        self.navigate_by(click_twice)
+
+    def go_back(self, *, is_cached):
+        """Unless `is_cached`, load the page again. A changed cookie evicts it from the back-forward cache."""
+        if not is_cached:
+            self.browser.add_cookie({"name": "unrelated", "value": str(time.time_ns()), "httpOnly": True})
+        self.browser.back()
+        assert self.browser.execute_script("return window.isOld === true") == is_cached
 
     def activate_control(self, label):
         """Reach the link or button with the Tab key alone, and press Enter."""

@@ -14,7 +14,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedbandit.coordinator.console import forms, paths
-from fedbandit.coordinator.console.offer_texts import describe_scope, format_date, format_exact_duration
+from fedbandit.coordinator.console.dates import format_date
+from fedbandit.coordinator.console.offer_texts import describe_scope, format_exact_duration
 from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertOffers
 from fedbandit.coordinator.operator_changes.offer_import import describe_offer
 from fedbandit.protocol.catalogue import Offer
@@ -195,7 +196,7 @@ def test_caps_are_set_shown_and_removed(chain):
 
 def test_form_has_every_column_of_a_flyer(chain):
     assert {name for name in open_offer(chain) if name.startswith("shown_")} == {
-        f"shown_{name}" for name in describe_offer(Offer(""))
+        f"shown_{name}" for name in (*describe_offer(Offer("")), "time_zone")
     }
 
 

@@ -1,7 +1,7 @@
 """Selects entries of the audit trail, and converts them for the API, the exports and the page."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Annotated, Any, Literal, get_args
 
 import msgspec
@@ -140,10 +140,11 @@ def list_field_values(difference: Difference) -> Iterator[tuple[str, Any, Any]]:
         yield name, _format_value(name, old.get(name)), _format_value(name, new.get(name))
 
 
-def describe_difference(difference: Difference) -> str:
-    """Return a line such as `offer tea: value 1.0 -> 2.0`."""
+def describe_difference(difference: Difference, convert_pair: Callable[[list[str]], list[str]] = list) -> str:
+    """Return a line such as `offer tea: value 1.0 -> 2.0`. `convert_pair` gets a field's old and new text."""
     values = [
-        (name, *("none" if each is None else each for each in pair)) for name, *pair in list_field_values(difference)
+        (name, *convert_pair(["none" if each is None else str(each) for each in pair]))
+        for name, *pair in list_field_values(difference)
     ]
     if difference.old is not None and difference.new is not None:
         verb, details = "", [f"{name} {old} -> {new}" for name, old, new in values]

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedbandit.coordinator.admin.dashboard import convert_days
 from fedbandit.coordinator.admin.handlers import parse_query
 from fedbandit.coordinator.audit.reports import AuditQuery, convert_entry, select_entries
+from fedbandit.coordinator.console.dates import list_time_zones
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
@@ -45,6 +46,7 @@ async def get_changes(context: ReportContext, request: HttpRequest) -> Response:
     return render_page(
         "changes.html",
         query=query,
+        time_zones=list_time_zones(context.state, request),
         entries=[(convert_entry(each, page.id, MAX_SHOWN_DIFFERENCE_COUNT), each.difference_count) for each in entries],
         users=sorted({each.user for each in trail} | {query.user} - {""}),
         actions=sorted({each.action for each in trail} | {query.action} - {""}),

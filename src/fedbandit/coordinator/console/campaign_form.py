@@ -3,9 +3,10 @@
 from collections.abc import Mapping
 from typing import Any
 
-from fedbandit.coordinator.console.edits import build_fields, read_edits, read_time_zone
+from fedbandit.coordinator.console.date_fields import StoredDate, format_date_fields, read_date_edits
+from fedbandit.coordinator.console.dates import format_date
+from fedbandit.coordinator.console.edits import build_fields
 from fedbandit.coordinator.console.forms import Form
-from fedbandit.coordinator.console.offer_texts import format_date
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.submissions import (
     RejectedFormError,
@@ -40,13 +41,17 @@ async def save_campaign(coordinator: Coordinator, request: HttpRequest, form: Fo
 
 
 def _build_change(state: CoordinatorState, submitted: Mapping[str, str]) -> SetCampaign:
-    edits, catalogue = read_edits(submitted, ("start", "end")), state.catalogue
-    if (time_zone := read_time_zone(submitted)) is LOCAL_TIME:
+    (edits, time_zone), catalogue = read_date_edits(submitted), state.catalogue
+    if time_zone is LOCAL_TIME:
         raise InputError("only an offer's dates can be local; enter a time zone such as Europe/Berlin")
     start_s, end_s = parse_period(edits.get("start", ""), edits.get("end", ""), None, time_zone)
     start_s, end_s = start_s or catalogue.campaign_start_s, end_s if "end" in edits else catalogue.campaign_end_s
     if end_s is not None and end_s <= start_s:
-        raise InputError(f"the end, {format_date(end_s, is_end=True)}, is not after the start, {format_date(start_s)}")
+        start, end = (
+            format_date(start_s, time_zones=[time_zone]),
+            format_date(end_s, is_end=True, time_zones=[time_zone]),
+        )
+        raise InputError(f"the end, {end}, is not after the start, {start}")
     return SetCampaign(start_s, end_s, limits_offers=True)
 
 
@@ -55,13 +60,10 @@ def _render_form(
 ) -> Response:
     state = coordinator.state
     catalogue, message = state.catalogue, error.refusal.message if error else ""
-    texts = {
-        "start": format_date(catalogue.campaign_start_s),
-        "end": format_date(catalogue.campaign_end_s, is_end=True),
-    }
+    dates = StoredDate(catalogue.campaign_start_s), StoredDate(catalogue.campaign_end_s)
+    texts = format_date_fields(state, request, *dates, submitted)
     values: dict[str, Any] = {
         "fields": build_fields(texts, submitted, message),
-        "time_zone": submitted.get("time_zone", "UTC"),
         "message": message,
         **describe_consequences(error.consequences if error else ()),
         "basis": build_basis_fields(state.change_position),

@@ -6,10 +6,7 @@ changed, so its next submission may be based on the present.
 """
 
 from collections.abc import Iterable, Mapping
-from datetime import tzinfo
 from typing import NamedTuple
-
-from fedbandit.spreadsheets.time_cells import load_time_zone
 
 MULTILINE_NAMES = ("payload",)
 
@@ -31,10 +28,6 @@ def read_edits(submitted: Mapping[str, str], names: Iterable[str], *, is_new: bo
         for name in names
         if name in submitted and (is_new or submitted[name] != submitted.get(f"shown_{name}"))
     }
-
-
-def read_time_zone(submitted: Mapping[str, str]) -> tzinfo:
-    return load_time_zone(submitted.get("time_zone", "").strip() or "UTC")
 
 
 def build_fields(texts: Mapping[str, str], submitted: Mapping[str, str], error: str) -> dict[str, Field]:

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from fedbandit.coordinator.console.dates import get_default_time_zone_name, list_time_zones
 from fedbandit.coordinator.console.forms import Form, parse_form
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.submissions import (
@@ -46,7 +47,8 @@ async def _build_preview(context: ReportContext, request: HttpRequest) -> Respon
     catalogue, position = context.state.catalogue, context.state.change_position
     flyer = UploadResult()
     try:
-        flyer = await parse_upload(FlyerJob(build_upload(form), catalogue, "retires_others" in form.fields))
+        zone_names = list(map(str, list_time_zones(context.state, request)))
+        flyer = await parse_upload(FlyerJob(build_upload(form), catalogue, "retires_others" in form.fields, zone_names))
         if flyer.change is None:
             raise InputError("\n".join(flyer.errors))
         check_new_change(context.state, flyer.change)
@@ -83,4 +85,5 @@ def _render_flyer(
 ) -> Response:
     defaults = {"errors": (), "warnings": (), "summary": None, "is_refreshed": False}
     values = describe_visit(context, request) | defaults | values
+    fields = {"time_zone": get_default_time_zone_name(request)} | fields
     return render_page("flyer.html", status=status, fields=fields, choices=CHOICES, **values)

@@ -11,7 +11,9 @@ import msgspec
 
 from fedbandit.coordinator.admin.handlers import check_key, parse_query
 from fedbandit.coordinator.audit.reports import AuditQuery, convert_entry, select_entries
-from fedbandit.coordinator.console.edits import build_fields, read_edits, read_time_zone
+from fedbandit.coordinator.console.date_fields import StoredDate, format_date_fields, read_date_edits
+from fedbandit.coordinator.console.dates import list_time_zones
+from fedbandit.coordinator.console.edits import build_fields, read_edits
 from fedbandit.coordinator.console.forms import Form
 from fedbandit.coordinator.console.offer_texts import format_cells
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
@@ -49,9 +51,10 @@ async def save_offer(coordinator: Coordinator, request: HttpRequest, form: Form)
 
     def build_change() -> Change:
         catalogue, listed = coordinator.state.catalogue, [_find_offer(coordinator, edited_id)] if edited_id else []
-        edits = read_edits(form.fields, describe_offer(Offer("")), is_new=not edited_id)
+        date_edits, time_zone = read_date_edits(form.fields)
+        edits = read_edits(form.fields, describe_offer(Offer("")), is_new=not edited_id) | date_edits
         cells = (edits | {"offer_id": edited_id}) if edited_id else edits
-        offer, copied_fields = parse_offer_update(cells, None, read_time_zone(form.fields), listed)
+        offer, copied_fields = parse_offer_update(cells, None, time_zone, listed)
         if not edited_id and any(each.offer_id == offer.offer_id for each in catalogue.offers):
             raise InputError(f"offer_id {offer.offer_id!r} exists; edit that offer, or choose another ID")
         change = plan_import([offer], catalogue, retires_others=False).change
@@ -85,11 +88,13 @@ async def _render_form(
     position, trail = state.change_position, state.audit_trail
     offer = _find_offer(coordinator, edited_id) if edited_id else Offer("")
     entries = await select_entries(trail, AuditQuery(id=edited_id, limit=SHOWN_CHANGE_COUNT)) if edited_id else []
+    dates = StoredDate(offer.start_s, offer.local_start_s), StoredDate(offer.end_s, offer.local_end_s)
+    texts = _format_texts(offer) | format_date_fields(state, request, *dates, submitted)
     values: dict[str, Any] = {
         "edited_id": edited_id,
-        "fields": build_fields(_format_texts(offer), submitted, message),
+        "fields": build_fields(texts, submitted, message),
         "segment_names": state.list_populated_segments(),
-        "time_zone": submitted.get("time_zone", "UTC"),
+        "time_zones": list_time_zones(state, request),
         "message": message,
         **describe_consequences(error.consequences if error else ()),
         "entries": [convert_entry(each, edited_id) for each in reversed(entries)],

@@ -10,6 +10,7 @@ from fedbandit.coordinator.admin.handlers import parse_query
 from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry, convert_entry, select_entries
 from fedbandit.coordinator.audit.trail import AuditTrail
 from fedbandit.coordinator.caps.report import build_caps_report
+from fedbandit.coordinator.console.dates import list_time_zones
 from fedbandit.coordinator.console.forms import Form
 from fedbandit.coordinator.console.paging import PageNumber, select_page
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
@@ -58,6 +59,7 @@ async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
         caps=(caps := build_caps_report(state)),
         grants={each.offer_id: each for each in caps.offers},
         time_s=time_s,
+        time_zones=list_time_zones(state, request),
         state_names=get_args(OfferState),
         entry=shown_entry,
         later_entries=later_entries,

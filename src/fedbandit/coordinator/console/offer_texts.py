@@ -1,12 +1,12 @@
-"""An offer's fields as the pages show them. The parsers of a flyer read each date and duration back."""
+"""An offer's fields as the pages show them. The parsers of a flyer read each duration back."""
 
 from collections.abc import Sequence
-from datetime import UTC, datetime
+from datetime import UTC, tzinfo
 
 from fedbandit.coordinator.caps.report import OfferCaps
+from fedbandit.coordinator.console.dates import format_date
 from fedbandit.coordinator.operator_changes.offer_import import describe_offer
 from fedbandit.protocol.catalogue import Offer
-from fedbandit.protocol.clock import DAY_S
 from fedbandit.spreadsheets.text_cells import format_identifiers
 
 MAX_LISTED_NAME_COUNT = 10
@@ -14,25 +14,12 @@ MAX_LISTED_NAME_COUNT = 10
 _DURATION_UNITS_S = {"d": 86_400, "h": 3_600, "min": 60, "s": 1}
 
 
-def format_date(time_s: float | None, local_s: float | None = None, *, is_end: bool = False) -> str:
-    """Return a text such as `2027-03-01 08:00 UTC`, or an empty one for no date.
-
-    Midnight has no time. As an end, it is the day before, which such a date includes.
-    """
-    zone, value_s = ("UTC", time_s) if local_s is None else ("local", local_s)
-    if not value_s:
-        return ""
-    if value_s % DAY_S == 0:
-        return f"{datetime.fromtimestamp(value_s - DAY_S * is_end, UTC):%Y-%m-%d} {zone}"
-    return f"{datetime.fromtimestamp(value_s, UTC):%Y-%m-%d %H:%M:%S} {zone}".replace(":00 ", " ")
-
-
 def format_exact_duration(duration_s: float) -> str:
     units = (f"{duration_s // size:.0f}{name}" for name, size in _DURATION_UNITS_S.items() if duration_s % size == 0)
     return next(units, str(duration_s)) if duration_s else "0"
 
 
-def format_cells(offer: Offer) -> dict[str, object]:
+def format_cells(offer: Offer, time_zones: Sequence[tzinfo] = (UTC,)) -> dict[str, object]:
     """Return `describe_offer`, with dates, durations and lists as people write them."""
     cells = describe_offer(offer)
     for name, value in cells.items():
@@ -40,16 +27,18 @@ def format_cells(offer: Offer) -> dict[str, object]:
             cells[name] = format_exact_duration(value)
     for name in ("segments", "tags", "store_ids"):
         cells[name] = format_identifiers(getattr(offer, name), ", ") or None
-    start, end = _format_dates(offer)
+    start, end = _format_dates(offer, time_zones)
     return cells | {"start": start or None, "end": end or None}
 
 
-def list_dates(offer: Offer) -> list[str]:
-    return [f"{word} {text}" for word, text in zip(("from", "until"), _format_dates(offer), strict=True) if text]
+def list_dates(offer: Offer, time_zones: Sequence[tzinfo]) -> list[str]:
+    texts = _format_dates(offer, time_zones)
+    return [f"{word} {text}" for word, text in zip(("from", "until"), texts, strict=True) if text]
 
 
-def _format_dates(offer: Offer) -> tuple[str, str]:
-    return format_date(offer.start_s, offer.local_start_s), format_date(offer.end_s, offer.local_end_s, is_end=True)
+def _format_dates(offer: Offer, time_zones: Sequence[tzinfo]) -> tuple[str, str]:
+    start = format_date(offer.start_s, offer.local_start_s, time_zones=time_zones)
+    return start, format_date(offer.end_s, offer.local_end_s, is_end=True, time_zones=time_zones)
 
 
 def list_caps(caps: OfferCaps) -> list[tuple[str, str]]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.admin import formatting, schema
 from fedbandit.coordinator.audit import reports as audit
-from fedbandit.coordinator.console import change_texts, offer_texts, paths
+from fedbandit.coordinator.console import change_texts, date_fields, dates, offer_texts, paths
 from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie, hash_cookie
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.users.access import Permission, Principal, find_principal
@@ -25,7 +25,7 @@ _LOADER = jinja2.DictLoader({each.name: each.read_text("utf-8") for each in _TEM
 _ENVIRONMENT = jinja2.Environment(
     loader=_LOADER, autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
 )
-_SCRIPT = _LOADER.get_source(_ENVIRONMENT, "refresh.js")[0]
+_SCRIPT = "".join(_LOADER.get_source(_ENVIRONMENT, name)[0] for name in ("forms.js", "refresh.js"))
 _CONTENT_SECURITY_POLICY = (
     f"default-src 'none'; script-src 'sha256-{base64.b64encode(hashlib.sha256(_SCRIPT.encode()).digest()).decode()}'; "
     "connect-src 'self'; form-action 'self'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'"
@@ -59,7 +59,9 @@ _ENVIRONMENT.globals.update(
     audit=audit,
     current_path="",
     dates=schema.DashboardQuery(),
+    format_date=dates.format_date,
     formatting=formatting,
+    has_own_zone=date_fields.has_own_zone,
     is_refreshed=True,
     paths=paths,
     replica=None,

@@ -1,6 +1,7 @@
 """Parses an uploaded spreadsheet in a process of its own, so that no file takes the GIL or the memory of a replica."""
 
 import asyncio
+import functools
 import logging
 import logging.handlers
 import resource
@@ -10,6 +11,7 @@ import sys
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.coordinator.console.dates import load_time_zones
 from fedbandit.coordinator.console.offer_texts import format_cells
 from fedbandit.coordinator.console.uploads import Upload, name_fields
 from fedbandit.coordinator.holdout.assignment import decode_blocks
@@ -36,11 +38,15 @@ class FlyerJob(msgspec.Struct, frozen=True, tag=True):
     upload: Upload
     catalogue: Catalogue
     retires_others: bool
+    time_zone_names: list[str]
+    """The zones in which the differences show dates, after the file's own unless that is UTC."""
 
     def run(self) -> "UploadResult":
         file, options = self.upload.file, self.upload.build_options()
         offers, copied_fields = readers.read_offer_updates(file, options, self.catalogue.offers)
-        plan = plan_import(offers, self.catalogue, retires_others=self.retires_others, describe=format_cells)
+        own_names = {self.upload.time_zone_name} - {"UTC"}
+        describe = functools.partial(format_cells, time_zones=load_time_zones([*own_names, *self.time_zone_names]))
+        plan = plan_import(offers, self.catalogue, retires_others=self.retires_others, describe=describe)
         return UploadResult(replace(plan.change, copied_fields=copied_fields), plan.differences)
 
 
