@@ -2,7 +2,7 @@ import csv
 import functools
 import io
 import logging
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 from fedbandit.coordinator.operator_changes.offer_import import describe_offer
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_ID_LENGTH, MAX_LISTED_STORE_COUNT
 from fedbandit.spreadsheets.readers import CsvOptions, parse_offer_cells, read_offers, read_stores
 
 HEADER = "offer_id;name;value;start;end\n"
@@ -466,3 +467,49 @@ def test_category_and_brand_are_optional_texts(read_text):
     assert [(offer.category, offer.brand) for offer in offers] == [("Hot drinks", "007"), ("", "")]
     with pytest.raises(InputError, match=r"brand.*201 characters"):
         read_text(f"id,name,value,brand\na,n,1,{'x' * 201}")
+
+
+@pytest.mark.parametrize("line", ["|-|-|", "|---|:-:|", "| :- | -: |", "|=|=|", "+---+---+", "|---+---|"])
+def test_separator_of_a_pasted_table_is_no_store(read_text, line):
+    assert read_text(f"|store_id|segment|\n{line}\n|a|city|\n", read_stores) == {"a": "city"}
+
+
+@pytest.mark.parametrize("identifier", [";2", "2;;", "|2"])
+def test_new_id_with_a_stray_delimiter_is_refused(read_text, identifier):
+    with pytest.raises(InputError, match=r"line 3: store_id .* starts or ends with a delimiter"):
+        read_text(f"segment,store_id\ncity,1\ncity,{identifier}\n", read_stores)
+    flyer = f"name,value,offer_id\nTea,1,{identifier}\n"
+    with pytest.raises(InputError, match=r"line 2: offer_id .* starts or ends with a delimiter"):
+        read_text(flyer)
+    assert read_text(flyer, functools.partial(read_offers, listed=[Offer(identifier)]))[0].name == "Tea"
+
+
+def test_longest_list_of_store_ids_fits_in_a_cell(read_text):
+    store_ids = tuple(f"{index:0{MAX_ID_LENGTH}}" for index in range(MAX_LISTED_STORE_COUNT))
+    assert read_text(f"id,name,value,store_ids\na,n,1,{'; '.join(store_ids)}\n")[0].store_ids == store_ids
+    with pytest.raises(InputError, match=r"line 2: .*limit \(4000000\); shorten the cell"):
+        read_text(f"id,name,value,store_ids\na,n,1,{'1;' * 2_000_001}\n")
+
+
+@pytest.mark.parametrize(
+    ("cells", "warning_count"), [("1,80", 1), ("€2,5", 1), ("1.00,80", 0), ('"1,80",', 0), ('"1,80"', 0), ("1,600", 0)]
+)
+def test_two_cells_that_may_be_one_amount_are_reported(read_text, caplog, cells, warning_count):
+    read_text(f"offer_id,name,value,outcome_window_s\ntea,Tea,{cells}\n")
+    assert caplog.text.count(f"line 2: reading {cells!r} as two cells") == len(caplog.messages) == warning_count
+
+
+@given(
+    hours=st.integers(-20, 20),
+    start_suffix=st.sampled_from(["Z", " local"]),
+    end_suffix=st.sampled_from(["Z", " local"]),
+)
+def test_period_is_refused_only_if_it_is_empty_in_every_time_zone(read_text, hours, start_suffix, end_suffix):
+    start = datetime(2027, 3, 1, 9)
+    content = f"{HEADER}a;n;1;{start}{start_suffix};{start + timedelta(hours=hours)}{end_suffix}\n"
+    offset_factor = (start_suffix == " local") - (end_suffix == " local")
+    if any(hours + offset_factor * offset_hours > 0 for offset_hours in range(-12, 15)):
+        assert len(read_text(content)) == 1
+    else:
+        with pytest.raises(InputError, match="is not after start"):
+            read_text(content)

@@ -31,7 +31,7 @@ from fedbandit.protocol.limits import (
     MAX_TIME_S,
     MIN_VIEW_AGE_LIMIT_S,
 )
-from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile
+from fedbandit.protocol.store_profile import ALL_UTC_OFFSETS_S, EMPTY_PROFILE, StoreProfile
 from fedbandit.spreadsheets.number_cells import AmountParser, parse_count, parse_duration_s, parse_rate
 from fedbandit.spreadsheets.table import (
     MAX_REPORTED_ERROR_COUNT,
@@ -47,6 +47,7 @@ from fedbandit.spreadsheets.table import (
 )
 from fedbandit.spreadsheets.text_cells import (
     KeyColumn,
+    check_new_identifier,
     is_total_label,
     parse_identifier,
     parse_identifiers,
@@ -69,7 +70,7 @@ _STORE_COLUMNS = (
 _OFFER_COLUMNS = (
     Column("offer_id", ("id",)),
     Column("name", ("offer_name",)),
-    Column("value", ("offer_value",), is_numeric=True),
+    Column("value", ("offer_value",), is_numeric=True, is_amount=True),
     Column("start", ("start_date", "start_time", "starts", "valid_from"), is_required=False, is_date=True),
     Column(
         "end",
@@ -139,6 +140,7 @@ def read_store_file(path: Path, options: CsvOptions) -> StoreFile:
 
     def parse_row(row: Row) -> tuple[str, str]:
         store_id = keys.parse_key(row)
+        row.parse_cell("store_id", check_new_identifier)
         if "time_zone" in row.cells:
             time_zones[store_id] = row.parse_cell("time_zone", parse_time_zone_name)
         if "tags" in row.cells:
@@ -278,6 +280,8 @@ class _OfferParser:
 
     def parse_offer(self, row: Row) -> Offer:
         offer_id = self._keys.parse_key(row)
+        if offer_id not in self._listed:
+            row.parse_cell("offer_id", check_new_identifier)
         if offer_id not in self._listed and not {"name", "value"} <= row.cells.keys():
             raise ValueError(f"offer_id {offer_id!r} is not in the catalogue, so it needs the columns name and value")
         return self._update_offer(self._listed.get(offer_id, Offer(offer_id)), row)
@@ -296,7 +300,7 @@ class _OfferParser:
             parse_time = functools.partial(self._times.parse_offer_time, is_end=name == "end")
             fields[f"{name}_s"], fields[f"local_{name}_s"] = row.parse_cell(name, parse_time)
         fields["start_s"] = fields["start_s"] or 0.0
-        if (fields["local_end_s"] or fields["end_s"] or math.inf) <= (fields["local_start_s"] or fields["start_s"]):
+        if not _has_period(fields):
             start, end = (
                 row.cells.get(name) or format_offer_time(fields[f"{name}_s"], fields[f"local_{name}_s"])
                 for name in ("start", "end")
@@ -309,6 +313,14 @@ class _OfferParser:
         if not 0 < value <= MAX_OFFER_VALUE:
             raise ValueError(f"must be above 0 and at most {MAX_OFFER_VALUE:g}: it is what one redemption earns")
         return value
+
+
+def _has_period(fields: Mapping[str, Any]) -> bool:
+    """Return whether the offer with these `fields` ends after its start in at least one time zone."""
+    end_s, local_end_s = fields["end_s"] or math.inf, fields["local_end_s"] or math.inf
+    local_start_s, (min_offset_s, max_offset_s) = fields["local_start_s"] or 0.0, ALL_UTC_OFFSETS_S
+    earliest_start_s: float = max(fields["start_s"], local_start_s - max_offset_s)
+    return local_start_s < local_end_s and earliest_start_s < min(end_s, local_end_s - min_offset_s)
 
 
 def _parse_outcome_window_s(text: str) -> float:
@@ -357,6 +369,15 @@ def _check_layout(table: Table, columns: Sequence[Column], key_column_count: int
     if table.ignored_sheets:
         logger.warning("%s: ignoring the other sheets %s, which lack the columns", path, table.ignored_sheets)
     _check_titles(table, [column for column in columns[:key_column_count] if column.name in table.titles])
+    if table.split_amounts:
+        (line_number, amount), *others = table.split_amounts
+        logger.warning(
+            "%s: reading %r as two cells%s; if it is one amount, put it in double quotes, and otherwise add .00 to "
+            "the first cell",
+            locate_row(path, line_number),
+            amount,
+            f" (and {len(others):,} more like it)" if others else "",
+        )
     if table.ignored_columns:
         known_names = ", ".join(column.name for column in columns)
         logger.warning("%s: ignoring the columns %s; the known ones are %s", path, table.ignored_columns, known_names)

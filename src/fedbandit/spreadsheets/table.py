@@ -14,13 +14,17 @@ from fedbandit.protocol.errors import InputError
 T = TypeVar("T")
 
 MAX_FILE_BYTES = 128 * 1024 * 1024
+MAX_CELL_LENGTH = 4_000_000
+"""The longest list of `store_ids`, with quotes and spaces, takes half of it."""
+MAX_HEADER_LENGTH = 128 * 1024
 MAX_LINES_BEFORE_HEADER = 30
 MAX_REPORTED_ERROR_COUNT = 10
 ERROR_CELL_REASON = "is a spreadsheet error; correct the cell and save the file again"
 _DELIMITERS = ",;\t|"
 WORKBOOK_SIGNATURES = ZIP_SIGNATURE, _ = b"PK\x03\x04", b"\xd0\xcf\x11\xe0"
-_SEPARATOR_CELL = re.compile(r":?[-=]{2,}:?")
+_SEPARATOR_CELL = re.compile(r"[:+]?[-=][-=:+ ]*")
 _SPLIT_NUMBER = re.compile(r"[^\d,]?[\d. ']*\d,\d{1,3}(\.\d+)? ?[^\w,]?")
+_SPLIT_AMOUNT = re.compile(r"[^\w,]? ?\d{1,9},\d\d? ?[^\w,]?")
 _ERROR_CELL = re.compile(
     r"Err:\d{3}|####+|#(N/[ABD]|NV)|#\u00bf?(NAME|NAAM|NOM|NOME|NOMBRE)\?|#\u00a1?(REF|RIF|BEZUG|VERW|VALUE|VALEUR"
     r"|VALORE?|WERT|WAARDE|DIV/0|DEEL/0|NUM|N\u00daM|NOMBRE|ZAHL|GETAL|NULL?O?|LEEG|SPILL|CALC|ERROR"
@@ -68,6 +72,8 @@ class Column:
     is_verbatim: bool = False
     """Whether its cells keep their characters and their inner white space."""
     is_date: bool = False
+    is_amount: bool = False
+    """Whether its numbers can have a decimal comma."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +105,8 @@ class Table:
     lines_above_header: list[str] = field(default_factory=list)
     rows_above_header: list[Row] = field(default_factory=list)
     """Those lines that are not blank, split like `rows`."""
+    split_amounts: list[tuple[int, str]] = field(default_factory=list)
+    """The line number and the text of each two cells that may be one amount with an unquoted decimal comma."""
 
     def add_row(self, row: Row, max_row_count: int) -> None:
         if len(self.rows) == max_row_count:
@@ -144,6 +152,7 @@ def read_table(
     path: InputFile, columns: Sequence[Column], encoding: str, max_row_count: int, *, may_be_empty: bool = False
 ) -> Table:
     """Read the rows below the first line that names every required column. Blank rows are skipped."""
+    csv.field_size_limit(max(csv.field_size_limit(), MAX_CELL_LENGTH))  # The module has no limit per reader.
     lines = io.StringIO(_read_text(path, encoding), newline=None).readlines()
     header_index, delimiter = _find_header(path, lines, columns)
     verbatim_indexes: set[int] = set()
@@ -165,11 +174,12 @@ def read_table(
         )
     table.lines_above_header = lines[:header_index]
     for line_number, line in enumerate(table.lines_above_header, 1):
-        cells = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True))
+        cells = next(csv.reader([line[:MAX_HEADER_LENGTH]], delimiter=delimiter, skipinitialspace=True))
         if any(cells):
             cells += [""] * len(header)
             table.rows_above_header.append(Row(line_number, {name: cells[i].strip() for name, i in used.items()}))
     numeric_indexes = [used[column.name] for column in columns if column.is_numeric and column.name in used]
+    amount_indexes = [used[column.name] for column in columns if column.is_amount and column.name in used]
     line_numbers_by_cell_count: dict[int, int] = {}
     shifted_row: tuple[int, int] | None = None
     for line_number, cells in filter_data_records(path, records, header, columns):
@@ -179,11 +189,14 @@ def read_table(
                 f"put a cell that contains {delimiter!r} in double quotes, or give every column a title"
             )
         for index in numeric_indexes if delimiter == "," and len(cells) != len(header) else ():
-            if _SPLIT_NUMBER.fullmatch(number := ",".join(cells[index : index + 2])):
+            if _SPLIT_NUMBER.fullmatch(number := _join_cell_pair(cells, index)):
                 raise InputError(
                     f"{path}, line {line_number}: {number!r} may be one number or two cells; put a number that "
                     f"contains a comma in double quotes, and give the row {len(header)} cells like the header"
                 )
+        for index in amount_indexes if delimiter == "," else ():
+            if _SPLIT_AMOUNT.fullmatch(amount := _join_cell_pair(cells, index)):
+                table.split_amounts.append((line_number, amount))
         line_numbers_by_cell_count.setdefault(max(len(cells), len(header)), line_number)
         if len(cells) > len(header) and _has_mixed_spacing(lines[line_number - 1], delimiter):
             shifted_row = shifted_row or (len(cells), line_number)
@@ -222,6 +235,11 @@ def filter_data_records(
             )
 
 
+def _join_cell_pair(cells: Sequence[str], index: int) -> str:
+    """Return the cell at `index` and the next one as the file has them, or empty text if there is no next one."""
+    return f"{cells[index]},{cells[index + 1]}" if index + 1 < len(cells) else ""
+
+
 def _has_mixed_spacing(line: str, delimiter: str) -> bool:
     """Return whether a space follows only some of the unquoted delimiters, as it does a comma in text."""
     cells = re.sub('"[^"]*"', "_", line).split(delimiter)[1:]
@@ -258,9 +276,9 @@ def _find_header(path: InputFile, lines: Sequence[str], columns: Sequence[Column
     required = [column.name for column in columns if column.is_required]
     fewest_missing = len(required)
     detail = f"the file starts with {_shorten_text(lines[0].strip())!r}" if lines else "the file is empty"
-    first_lines = [line[: csv.field_size_limit()] for line in lines[: 2 * MAX_LINES_BEFORE_HEADER]]
+    first_lines = [line[:MAX_HEADER_LENGTH] for line in lines[: 2 * MAX_LINES_BEFORE_HEADER]]
     for line_index, line in enumerate(lines[: MAX_LINES_BEFORE_HEADER + 1]):
-        text = "".join(first_lines[line_index:])[: csv.field_size_limit()]  # A quoted title can span lines.
+        text = "".join(first_lines[line_index:])[:MAX_HEADER_LENGTH]  # A quoted title can span lines.
         for delimiter in _DELIMITERS:
             titles = next(csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True), [])
             found = map_columns(titles, columns)
@@ -306,9 +324,10 @@ def _read_records(
             yield line_number, [normalize_cell(cell, index in verbatim_indexes) for index, cell in enumerate(cells)]
             line_number = start + reader.line_num + 1
     except csv.Error as error:
-        raise InputError(
-            f"{path}, line {line_number}: {error}; close every quoted cell, and double each quote inside one"
-        ) from error
+        advice = "close every quoted cell, and double each quote inside one"
+        if "field limit" in str(error):
+            advice = f"shorten the cell, or {advice}"
+        raise InputError(f"{path}, line {line_number}: {error}; {advice}") from error
 
 
 def normalize_cell(text: str, is_verbatim: bool) -> str:

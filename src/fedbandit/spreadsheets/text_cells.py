@@ -12,6 +12,7 @@ _ESCAPED_FORMULA = re.compile(r"'[=+\-@]")
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "\t", "\r", "\n")
 _TOTAL_LABEL = re.compile(r"((grand|sub) ?)?totals?:?|sum:?", re.IGNORECASE)
 _LIST_ITEM = re.compile(r'[,;|]\s*("(?:[^"]|"")*"(?=\s*(?:[,;|]|$))|[^,;|]*)')
+_LIST_DELIMITERS = (",", ";", "|")
 _LIST_SYNTAX = re.compile('[,;|"]')
 _SURROGATE = re.compile(r"[\ud800-\udfff]")
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
@@ -46,6 +47,11 @@ def parse_identifier(text: str) -> str:
     if _ROUNDED_NUMBER.fullmatch(text):
         raise ValueError("was rounded by the spreadsheet program; format the column as text and enter it again")
     return text
+
+
+def check_new_identifier(text: str) -> None:
+    if text.startswith(_LIST_DELIMITERS) or text.endswith(_LIST_DELIMITERS):
+        raise ValueError("starts or ends with a delimiter; delete that character")
 
 
 def parse_identifiers(text: str) -> list[str]:
