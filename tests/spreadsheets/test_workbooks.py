@@ -245,6 +245,14 @@ def test_too_many_elements_are_refused_before_they_are_parsed():
         read_content(edit_sheet(b"</sheetData>", b"<a/>" * 1_500_000 + padding + b"</sheetData>"))
 
 
+def test_long_text_that_every_cell_refers_to_is_refused():
+    rows = [HEADER, *([index, "x" * 30_000, 1] for index in range(5_000))]
+    with pytest.raises(InputError, match="its cells have more than the limit of 134,217,728 characters"):
+        read_content(write_workbook(rows))
+    with pytest.raises(InputError, match="a number format has more than 1,000 characters"):
+        read_offer({"value": Styled(1, "[" * 1_001)})
+
+
 def test_far_rows_and_huge_merged_ranges_cost_nothing():
     merge = b'</sheetData><mergeCells><mergeCell ref="E1:XFD1048576"/></mergeCells>'
     for content in (edit_sheet(b'<row r="2"', b'<row r="2000000000000"'), edit_sheet(b"</sheetData>", merge)):

@@ -15,6 +15,9 @@ from openpyxl.utils.datetime import MAC_EPOCH, WINDOWS_EPOCH, from_excel, from_I
 from fedbandit.spreadsheets.workbooks.number_formats import select_section
 from fedbandit.spreadsheets.workbooks.package import get_local_name
 
+MAX_FORMAT_LENGTH = 1_000
+"""Excel allows 255 characters."""
+
 _EQUIVALENT_FORMAT_IDS = {
     **dict.fromkeys([*range(27, 32), *range(34, 37), *range(50, 59), *range(71, 74), 81], 14),
     32: 20,
@@ -87,7 +90,7 @@ class CellParser:
             raise ValueError(f"cell {element.get('r')} has the unknown type {cell_type}")
         elif "is" not in children:
             text = decode_text(text)
-        return Cell(text, number_format) if text.strip() else None
+        return Cell(text, number_format) if text and not text.isspace() else None
 
     def _lacks_result(self, formula: str, cell_type: str, text: str | None) -> bool:
         """A writer that requests a calculation at the next load stores 0 or empty text in place of each result."""
@@ -126,6 +129,8 @@ def _list_number_formats(styles: Element) -> list[str]:
         int(each.attrib["numFmtId"]): decode_text(each.get("formatCode", ""))
         for each in styles.iterfind("{*}numFmts/{*}numFmt")
     }
+    if max(map(len, codes.values())) > MAX_FORMAT_LENGTH:
+        raise ValueError(f"a number format has more than {MAX_FORMAT_LENGTH:,} characters")
     cell_styles = _iterate_cell_styles(styles.iterfind("{*}cellXfs/*"))
     return [codes.get(int(each.get("numFmtId", 0))) or "General" for each in cell_styles] or ["General"]
 

@@ -15,7 +15,7 @@ from openpyxl.utils.cell import coordinate_to_tuple
 from openpyxl.worksheet.cell_range import CellRange
 
 from fedbandit.protocol.errors import InputError
-from fedbandit.spreadsheets.table import ZIP_SIGNATURE, UploadedFile
+from fedbandit.spreadsheets.table import MAX_FILE_BYTES, ZIP_SIGNATURE, UploadedFile
 from fedbandit.spreadsheets.workbooks.cells import Cell, CellParser, decode_text
 from fedbandit.spreadsheets.workbooks.package import MAX_PART_COUNT, Package, get_local_name
 
@@ -74,8 +74,12 @@ class Workbook:
                     row_number = self._add_row(rows, ranges, element, int(float(element.get("r", row_number + 1))))
                     element.clear()
                     if len(rows) >= max_row_count:
-                        return dict(sorted(rows.items()))
-            self._fill_merged_cells(rows, ranges)
+                        break
+            self._fill_merged_cells(rows, ranges if len(rows) < max_row_count else ())
+        # Any number of cells can refer to one long shared string.
+        texts = (cell.value for row in rows.values() for cell in row.values() if isinstance(cell.value, str))
+        if sum(map(len, texts)) > MAX_FILE_BYTES:
+            raise InputError(f"{self._file}: its cells have more than the limit of {MAX_FILE_BYTES:,} characters")
         return {number: row for number, row in sorted(rows.items()) if row}
 
     def _add_row(self, rows: Rows, ranges: list[CellRange], row: Element, row_number: int) -> int:
