@@ -109,6 +109,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Coupon codes, receipts and the light client](design/coupon-codes.md)
 - [Admin commands: crash safety, restores and the store path](design/admin-commands.md)
 - [Reading spreadsheets without guessing](design/csv-import.md)
+- [Decoding workbooks without a loader](design/workbook-decoding.md)
 - [Tags, local dates, payloads and totals](design/flyers.md)
 - [Caps on prints and redemptions](design/caps.md)
 - [Users, sessions and the audit trail](design/users-and-audit.md)
