@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import typing
 
+import msgspec
+
 from fedbandit.server.channel import Channel
 from fedbandit.server.core_link import Window
 from fedbandit.server.gateway import link as link_module
 from fedbandit.server.gateway.config import ReplicaAddress
-from fedbandit.server.gateway.messages import Grant, Hello, RelayedRequest
+from fedbandit.server.gateway.messages import PING_PATH, Grant, Hello, RelayedRequest
 from fedbandit.server.hold_messages import HoldQuery, Revision
 from fedbandit.server.http import HELD_RESPONSE, HttpRequest, Response
 from tests.waiting import TIMEOUT_S
@@ -29,6 +31,9 @@ class FakeReplica:
     def _receive_message(self, message):
         if message[1][0] == Hello.__struct_config__.tag:
             self._send_grants(self.channel)
+        elif message[1][1] == PING_PATH:
+            if not self.is_silent:
+                self.channel.send((message[0], Response(404)))
         else:
             self.request_ids.append(message[0])
 
@@ -57,7 +62,9 @@ def run_with_link(scenario, replica_count=2):
             stack.callback(asyncio.create_task(link.run()).cancel)
             await wait_until(lambda: link.window == WINDOW)
             for index in range(5):
-                link.forward(RelayedRequest("", b"", b""), lambda each, key=index: statuses.update({key: each.status}))
+                link.forward(
+                    RelayedRequest("/v4/view", b"", b""), lambda each, key=index: statuses.update({key: each.status})
+                )
             await wait_until(lambda: replicas[0].request_ids)
             await scenario(link, *replicas, statuses)
             for replica in replicas:
@@ -129,3 +136,49 @@ def test_gateway_without_a_replica_refuses_its_requests_and_is_not_ready(monkeyp
 
     monkeypatch.setattr(link_module, "MAX_OUTAGE_S", 0.2)
     run_with_link(check_outage)
+
+
+async def get_readiness(link):
+    link.forward(HttpRequest("GET", "/readyz", "", b"", b""), (response := asyncio.Future()).set_result)
+    return (await response).status
+
+
+def test_response_that_arrives_slowly_keeps_the_link(monkeypatch):
+    async def check_link(link, first, second, statuses):
+        first.is_silent = True
+        await asyncio.sleep(0)
+        frame = msgspec.msgpack.encode([(0, Response(200, bytes(200)))])
+        for byte in len(frame).to_bytes(4) + frame:
+            first.channel._transport.write(bytes([byte]))
+            await asyncio.sleep(0.01)
+        await wait_until(lambda: statuses)
+        assert statuses == {0: 200} and second.channel is None
+
+    monkeypatch.setattr(link_module, "MAX_SILENT_INTERVAL_COUNT", 10_000)
+    run_with_link(check_link)
+
+
+def test_gateway_whose_requests_get_no_response_is_not_ready_until_they_expire(monkeypatch):
+    async def check_expiry(link, first, second, statuses):
+        assert await get_readiness(link) == 200
+        await wait_until(lambda: link.is_stalled)
+        assert await get_readiness(link) == 503 and not statuses
+        monkeypatch.setattr(link_module, "MAX_REQUEST_AGE_S", 0)
+        await wait_until(lambda: len(statuses) == 5 and not link.is_stalled)
+        assert set(statuses.values()) == {503} and await get_readiness(link) == 200
+
+    monkeypatch.setattr(link_module, "MAX_READY_INTERVAL_COUNT", 20)
+    monkeypatch.setattr(link_module, "MAX_TIMEOUT_FACTOR", 1)
+    run_with_link(check_expiry)
+
+
+def test_timeouts_return_to_their_minimum_after_one_stable_period(monkeypatch):
+    async def check_factor(link, first, second, statuses):
+        link._timeout_factor, factors = link_module.MAX_TIMEOUT_FACTOR, set()
+        await wait_until(lambda: factors.add(link._timeout_factor) or link._timeout_factor == 1)
+        assert factors == {1, link_module.MAX_TIMEOUT_FACTOR}
+
+    for name in ("MAX_SILENT_INTERVAL_COUNT", "MAX_STALLED_INTERVAL_COUNT"):
+        monkeypatch.setattr(link_module, name, 10_000)
+    monkeypatch.setattr(link_module, "STABLE_LINK_S", 0.1)
+    run_with_link(check_factor)

@@ -1,16 +1,19 @@
 """What the core grants to the gateways' links, and what it reports about them."""
 
+import math
 from collections import Counter
 
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.admin.health import ReplicaReport, is_degraded
 from fedbandit.coordinator.serving.gateway_links import GatewayLinkTable
 from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.protocol.codec import decode_message, load_toml
 from fedbandit.server.gateway.config import GatewayConfig
 from fedbandit.server.gateway.messages import Grant, LinkCheck, WorkerLoad
 from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
+from fedbandit.server.replica_status import ReplicaStatus
 from tests.admin.harness import run_chain
 from tests.gateway.harness import run_gateways
 from tests.waiting import wait_until
@@ -49,3 +52,16 @@ def test_status_warns_of_a_gateway_with_the_old_host_of_a_replica(tmp_path):
         gateways.start_replica(0)
         warning = "the gateway.toml of gateway-1 lacks 1 of the replicas"
         wait_until(lambda: warning in chain.run_command("status", "--wait", 60))
+
+
+def test_one_stalled_worker_fails_the_status():
+    table, gateways = GatewayLinkTable(Counter()), {"west": Gateway("https://west:1", bytes(32))}
+
+    def is_cluster_degraded(stalled_flags):
+        for index, is_stalled in enumerate(stalled_flags):
+            load = WorkerLoad(0, {}, is_stalled)
+            table.answer_check(LinkCheck(bytes([index]), bytes(32), "1", math.inf, load), gateways)
+        status = ReplicaStatus("replica-1", True, True, "", 1, 0, 0, gateways=table.describe_gateways(gateways))
+        return is_degraded([ReplicaReport("https://replica-1:1", True, status)])
+
+    assert is_cluster_degraded([False, True]) and not is_cluster_degraded([False, False])

@@ -66,6 +66,8 @@ class Worker:
 
 
 class Stream:
+    is_disconnected = False
+
     def __init__(self, responses, store_id):
         self.write_response = lambda response: responses.update({store_id: response})
 
@@ -145,3 +147,15 @@ def test_holds_that_outlast_a_rollback_of_the_log_return_to_the_core_with_their_
     worker.state.settings_revision -= 1
     worker.answer_query()
     assert sorted(worker.core_store_ids) == STORE_IDS
+
+
+def test_hold_that_is_abandoned_in_the_queue_does_not_reach_the_core(monkeypatch):
+    monkeypatch.setattr(Worker, "window", Window(100, 0))
+    monkeypatch.setattr(Stream, "watch_connection", lambda self: setattr(self, "is_disconnected", True), raising=False)
+    (worker := Worker()).hold_downloads(STORE_IDS[:2])
+    for now_s in (0, worker_module.WATCH_INTERVAL_S):
+        worker.downloads._watch_queue(now_s)
+    worker.window = Window(100, 1)
+    worker.hold_downloads(STORE_IDS[2:3])
+    assert worker.core_store_ids == STORE_IDS[2:3] and worker.downloads.count == 1
+    assert [worker.responses[store_id].status for store_id in STORE_IDS[:2]] == [503, 503]

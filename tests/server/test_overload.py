@@ -6,6 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedbandit.admin.priority_connection import open_marked_socket
+from fedbandit.server.descriptors import SAMPLING_STEP, estimate_descriptor_count
 from fedbandit.server.overload import (
     AVERAGING_S,
     BACKLOG,
@@ -14,15 +16,14 @@ from fedbandit.server.overload import (
     MAX_TLS_LAG_S,
     MIN_TLS_LAG_S,
     OVERLOAD_BACKLOG,
-    SAMPLING_STEP,
     AdmissionControl,
     LagMeter,
     Utilization,
     choose_limits,
-    estimate_descriptor_count,
     read_accept_count,
     set_syn_filter,
 )
+from tests.waiting import TIMEOUT_S
 
 
 @pytest.mark.parametrize(
@@ -76,6 +77,7 @@ def test_admission_starts_earlier_only_while_the_core_uses_its_cpu():
     core = SimpleNamespace(
         get_queue_share=lambda: 0.9, get_held_count=lambda: 0, get_queued_count=lambda: 0, read_core_cpu_s=lambda: 0.0
     )
+    core.get_queued_weight = core.get_queued_count
     with socket.create_server(("127.0.0.1", 0)) as listener:
         for core.read_core_cpu_s, is_limiting in ((lambda: 0.0, False), (time.monotonic, True)):
             admission = AdmissionControl(listener, core)
@@ -111,6 +113,24 @@ def test_syn_filter_drops_new_connections_and_passes_accepted_ones():
             assert accepted.recv(1) == b"x"
         set_syn_filter(listener, 0.0)
         socket.create_connection(listener.getsockname()).close()
+
+
+def test_syn_filter_passes_an_operator():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        set_syn_filter(listener, 1.0)
+        with open_marked_socket(*listener.getsockname(), TIMEOUT_S) as client:
+            assert client.getpeername() == listener.getsockname()
+
+
+def test_operator_tries_each_address_and_reports_a_refusal(monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        with pytest.raises(ConnectionRefusedError):
+            open_marked_socket(*closed.getsockname(), TIMEOUT_S)
+        addresses = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", each.getsockname()) for each in (closed, listener)]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: addresses)
+        with open_marked_socket("replica", 1, TIMEOUT_S) as client:
+            assert client.getpeername() == listener.getsockname()
 
 
 def test_syn_filter_drops_the_given_share():

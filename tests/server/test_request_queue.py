@@ -16,12 +16,13 @@ from fedbandit.protocol.messages import (
     ViewRequest,
 )
 from fedbandit.protocol.view import KnownSections
+from fedbandit.server import request_queue
 from fedbandit.server.core_link import Window
 from fedbandit.server.http import Response
 from fedbandit.server.request_queue import MAX_SILENCE_S, RequestQueue
 from tests.admin.harness import run_chain
 from tests.gateway.harness import create_gateway_client, run_gateways
-from tests.waiting import wait_until
+from tests.waiting import TIMEOUT_S, wait_until
 
 
 class FakeCore:
@@ -34,7 +35,10 @@ class FakeCore:
 
 class FakeStream:
     def __init__(self):
-        self.heartbeat_count, self.is_finished = 0, False
+        self.heartbeat_count, self.is_finished, self.is_disconnected = 0, False, False
+
+    def watch_connection(self):
+        pass
 
     def write_heartbeat(self):
         assert not self.is_finished
@@ -55,6 +59,35 @@ def test_window_bounds_the_forwarded_requests_and_uploads_go_first():
         order.append(name := next(iter(core.callbacks)))
         core.callbacks.pop(name)(Response(200))
     assert order == ["reserve 1", "reserve 2", "upload 1", "upload 2", "reserve 3"] and queue.count == 0
+
+
+def test_window_counts_a_resend_by_its_increments():
+    queue = RequestQueue(core := FakeCore(64))
+    for name in ("resend 1", "resend 2", "resend 3"):
+        queue.add_request(name, FakeStream(), is_upload=False, weight=32)
+    assert list(core.callbacks) == ["resend 1", "resend 2"] and (queue.count, queue.weight) == (3, 96)
+    core.callbacks.pop("resend 1")(Response(200))
+    assert list(core.callbacks) == ["resend 2", "resend 3"] and (queue.count, queue.weight) == (2, 64)
+
+
+def test_abandoned_and_expired_requests_do_not_reach_the_core(monkeypatch):
+    async def check_queue():
+        queue = RequestQueue(core := FakeCore(1))
+        streams = {name: FakeStream() for name in ("first", "abandoned", "waiting", "expired")}
+        for name, stream in streams.items():
+            queue.add_request(name, stream, is_upload=False)
+        streams["abandoned"].watch_connection = lambda: setattr(streams["abandoned"], "is_disconnected", True)
+        task = asyncio.create_task(queue.run())
+        while not streams["abandoned"].is_disconnected:
+            await asyncio.sleep(0.01)
+        core.callbacks.pop("first")(Response(200))
+        monkeypatch.setattr(request_queue, "MAX_WAIT_S", 0)
+        while not streams["expired"].is_finished:
+            await asyncio.sleep(0.01)
+        task.cancel()
+        assert list(core.callbacks) == ["waiting"] and streams["abandoned"].is_finished and queue.count == 1
+
+    asyncio.run(asyncio.wait_for(check_queue(), TIMEOUT_S))
 
 
 def test_heartbeats_are_sent_only_while_the_core_serves_requests():

@@ -13,6 +13,7 @@ from urllib.parse import urlencode, urlsplit
 import msgspec
 
 from fedbandit.admin.enrolment import AdminConfig
+from fedbandit.admin.priority_connection import PriorityConnection
 from fedbandit.admin.watchdog import watch_connection
 from fedbandit.client.http.transport import create_tls_context
 from fedbandit.coordinator.admin import schema
@@ -33,6 +34,8 @@ ConfigT = TypeVar("ConfigT", bound=AdminConfig | AggregatorLink)
 CONNECT_TIMEOUT_S = 3.0
 RESPONSE_TIMEOUT_S = 60.0
 HEALTH_TIMEOUT_S = 3.0
+MAX_TIMEOUT_FACTOR = 3
+"""Each timeout lengthens the next connection's and probe's, because every replica may be overloaded."""
 MIN_APPLIED_BYTES_PER_S = 500_000
 RETRY_DELAY_S = 0.2
 DEFAULT_RETRY_TIMEOUT_S = 15.0
@@ -59,6 +62,7 @@ class ServiceClient(Generic[ConfigT]):
         self.config: ConfigT = config
         self._retry_timeout_s = retry_timeout_s
         self._replica_urls = list(config.replica_urls)
+        self._timeout_factor = 1
 
     def send_request(self, path: str, body: bytes | None = None) -> bytes:
         """Return the body of the first successful response. The replica that gave it is tried first next time."""
@@ -70,6 +74,8 @@ class ServiceClient(Generic[ConfigT]):
                     return self.send_to_replica(replica_url, path, body)
                 except UnavailableError as error:
                     errors[replica_url] = f"  {replica_url}: {error}"
+                    if isinstance(error.__cause__, TimeoutError):
+                        self._timeout_factor = min(self._timeout_factor + 1, MAX_TIMEOUT_FACTOR)
                     self._replica_urls = [*(url for url in self._replica_urls if url != replica_url), replica_url]
                 if time.monotonic() >= deadline_s and errors.keys() >= set(self._replica_urls):
                     advice = "" if body is None else "; the change may have been applied, and is safe to repeat"
@@ -81,9 +87,7 @@ class ServiceClient(Generic[ConfigT]):
     ) -> bytes:
         """Make one attempt: a POST with `body`, otherwise a GET."""
         context = create_tls_context(self.config.ca_certificate)
-        connection = http.client.HTTPSConnection(
-            urlsplit(replica_url).netloc, timeout=CONNECT_TIMEOUT_S, context=context
-        )
+        connection = PriorityConnection(urlsplit(replica_url).netloc, CONNECT_TIMEOUT_S * self._timeout_factor, context)
         headers = {
             "authorization": f"Bearer {self.config.token}",
             "content-type": "application/json",
@@ -116,7 +120,7 @@ class ServiceClient(Generic[ConfigT]):
 
     def _probe_replica(self, replica_url: str, path: str, body: bytes | None) -> bool:
         """Return whether the request for `path` may keep waiting. A large `body` blocks the replica for a while."""
-        timeout_s = HEALTH_TIMEOUT_S + len(body or b"") / MIN_APPLIED_BYTES_PER_S
+        timeout_s = HEALTH_TIMEOUT_S * self._timeout_factor + len(body or b"") / MIN_APPLIED_BYTES_PER_S
         try:
             if path != HEALTH_PATH:
                 self.send_to_replica(replica_url, HEALTH_PATH, timeout_s=timeout_s)

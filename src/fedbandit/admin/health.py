@@ -47,7 +47,7 @@ def wait_for_replicas(client: ServiceClient[ConfigT], timeout_s: float) -> list[
 
 
 def is_degraded(reports: Sequence[ReplicaReport]) -> bool:
-    if any(not gateway.worker_count or has_expired(gateway) for gateway in combine_gateways(reports)):
+    if any(not each.worker_count or each.stalled_count or has_expired(each) for each in combine_gateways(reports)):
         return True
     return bool(count_unlisted_replicas(reports)) or not all(report.is_available for report in reports)
 
@@ -76,7 +76,11 @@ def combine_gateways(reports: Sequence[ReplicaReport], urls: Mapping[str, str] |
             worker_count, held_count = total.worker_count + links.worker_count, total.held_count + links.held_count
             missing_count = max(total.missing_replica_count, _count_missing_replicas(links, statuses))
             gateways[links.name] = replace(
-                links, worker_count=worker_count, held_count=held_count, missing_replica_count=missing_count
+                links,
+                worker_count=worker_count,
+                held_count=held_count,
+                missing_replica_count=missing_count,
+                stalled_count=total.stalled_count + links.stalled_count,
             )
     return list(gateways.values())
 

@@ -19,6 +19,11 @@ def print_gateways(gateways: Sequence[GatewayLinks]) -> None:
                 f"Warning: stores refuse the expired certificate of {gateway.name}. Run `fedbandit certificates "
                 f"renew`, copy gateways/{gateway.name}/ to its host, and restart it."
             )
+        if gateway.stalled_count:
+            click.echo(
+                f"Warning: {gateway.stalled_count} of the workers of {gateway.name} cannot keep up. Check the "
+                "bandwidth of its link to the replicas, its CPUs and its file limit."
+            )
         if gateway.missing_replica_count:
             click.echo(
                 f"Warning: the gateway.toml of {gateway.name} lacks {gateway.missing_replica_count} of the replicas, "
@@ -33,7 +38,7 @@ def _format_gateway(gateway: GatewayLinks) -> list[object]:
     return [
         gateway.url,
         gateway.name,
-        "expired" if has_expired(gateway) else "connected",
+        "expired" if has_expired(gateway) else "stalled" if gateway.stalled_count else "connected",
         gateway.version,
         *counts,
         format_minute(gateway.certificate_expiry_s),

@@ -73,6 +73,10 @@ class Channel(asyncio.Protocol):
         await asyncio.sleep(0)
         await self._is_writable.wait()
 
+    @property
+    def has_partial_frame(self) -> bool:
+        return bool(self._received)
+
     def close(self) -> None:
         self._transport.abort()
 

@@ -6,6 +6,7 @@ Invariants:
 - Every heartbeat and notice follows a report, and so a quorum read. Without reports, the stores time out and move on.
 - Any other reply comes from the core, like that to a new request.
 - At most the window's `hold_count` wait for the core. The others wait here, so that uploads go on.
+- A hold that its store abandons during that wait does not reach the core.
 """
 
 import asyncio
@@ -32,10 +33,11 @@ from fedbandit.server.hold_messages import (
     Revision,
     remove_personal_fields,
 )
-from fedbandit.server.http import Response
+from fedbandit.server.http import EXPIRED_RESPONSE, Response
 
 TIMER_INTERVAL_S = 0.05
 MAX_REPORT_INTERVAL_S = 0.5
+WATCH_INTERVAL_S = 2.0
 WRITE_INTERVAL_S = 0.01
 WRITES_PER_INTERVAL = 250
 """About what a worker's HTTPS thread sends in that time. A longer queue in that thread would delay uploads."""
@@ -52,6 +54,10 @@ _get_reported_fields = operator.attrgetter(
 
 
 class ReplyStream(Protocol):
+    is_disconnected: bool
+
+    def watch_connection(self) -> None: ...
+
     def write_heartbeat(self) -> None: ...
 
     def write_response(self, response: Response) -> None: ...
@@ -123,6 +129,8 @@ class HeldDownloads:
         self._revision: Revision | None = None
         """Of the last report, or of the first ticket. None while no query is open."""
         self._has_work = asyncio.Event()
+        self._next_watch_s = 0.0
+        self._last_queued: _Download | None = None
 
     def add_download(self, request: Any, stream: ReplyStream) -> None:
         """Beyond `max_count`, the request is answered at once."""
@@ -152,15 +160,28 @@ class HeldDownloads:
             self._end_holds([each for each in due if each.group is not None and each.end_s <= now_s])
             for _ in range(min(len(self._writes), WRITES_PER_INTERVAL)):
                 self._write_reply(*self._writes.popleft())
+            self._watch_queue(now_s)
             self._end_timers.remove_finished_downloads(self.count)
             self._heartbeat_timers.remove_finished_downloads(self.count)
             if not self.count:
                 self._has_work.clear()
             await asyncio.sleep(now_s + (WRITE_INTERVAL_S if self._writes else TIMER_INTERVAL_S) - time.monotonic())
 
+    def _watch_queue(self, now_s: float) -> None:
+        """If a download has been queued since the last check, watch the connections of all queued ones."""
+        if now_s >= self._next_watch_s:
+            if self._last_queued in self._queue:
+                for download in self._queue:
+                    download.stream.watch_connection()
+            self._next_watch_s = now_s + WATCH_INTERVAL_S
+            self._last_queued = self._queue[-1] if self._queue else None
+
     def _forward_queued(self) -> None:
         while self._queue and self._forwarded_count < self._core.window.hold_count:
-            if self._renew_ticket(download := self._queue.popleft()):
+            if (download := self._queue.popleft()).stream.is_disconnected:
+                self._write_reply(download, EXPIRED_RESPONSE)
+                continue
+            if self._renew_ticket(download):
                 continue
             self._forwarded_count += 1
             request = replace(download.request, held_s=time.monotonic() - download.start_s)

@@ -116,3 +116,6 @@ def _build_refusal_response(refusal: Refusal, body: bytes, headers: list[tuple[s
     if refusal.retry_after_s is not None:
         headers.append(("retry-after", str(math.ceil(refusal.retry_after_s))))
     return Response(refusal.code.http_status, body, headers)
+
+
+EXPIRED_RESPONSE = encode_refusal(Refusal(RefusalCode.OVERLOADED, "the request has expired in a queue", 1.0))

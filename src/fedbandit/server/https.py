@@ -39,6 +39,8 @@ CIPHER_SUITES = ["TLS13_AES_128_GCM_SHA256", "TLS13_AES_256_GCM_SHA384", "TLS13_
 """In the order of preference. Processors accelerate SHA-256, and the P-256 keys have 128 bits of security too."""
 BODY_TIMEOUT_S = 60.0
 BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
+ADMISSION_INTERVAL_S = 0.1
+"""Between batches. Handshakes can use up the descriptors and the CPU without completing one request."""
 MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
 PORT_RETRY_COUNT = 10
 PORT_RETRY_DELAY_S = 0.1
@@ -163,12 +165,22 @@ class _Batcher:
         self._lag_meter.record_start(read.start_s)
         read.abort = protocol.read(finish_read, functools.partial(self._abandon_read, protocol))
 
-    async def abandon_late_reads(self) -> None:
+    async def enforce_limits(self) -> None:
+        await asyncio.gather(self._abandon_late_reads(), self._control_admission())
+
+    async def _abandon_late_reads(self) -> None:
         while True:
             await asyncio.sleep(BODY_TIMEOUT_CHECK_INTERVAL_S)
             for protocol, read in self._reads.copy().items():
                 if read.start_s + BODY_TIMEOUT_S < time.monotonic():
                     self._abandon_read(protocol)
+
+    async def _control_admission(self) -> None:
+        while True:
+            await asyncio.sleep(ADMISSION_INTERVAL_S)
+            if not self._is_batch_scheduled:
+                self._admission.update_limits()
+            self._admission.descriptors.resolve_exhaustion(time.monotonic())
 
     def _wait_for_batch(self) -> None:
         """Between batches, sleep until the next one, unless there is a backlog. Later requests then wake no thread."""
@@ -221,10 +233,10 @@ async def serve_https(handle_request: RequestHandler, listener: Listener, core_l
         _start_granian(_granian.UnixListenerSpec(http_address, file_limit, None).build(), batcher)
         context, timeout_s = listener.create_tls_context(), listener.handshake_timeout_s
         async with await tls_relay.start_relay(listening_socket.dup(), context, http_address, timeout_s):
-            await batcher.abandon_late_reads()
+            await batcher.enforce_limits()
     else:
         _start_granian(socket_holder, batcher, listener.certificate_path, listener.key_path)
-        await batcher.abandon_late_reads()
+        await batcher.enforce_limits()
 
 
 def _start_granian(

@@ -24,11 +24,23 @@ from msgspec.structs import replace
 
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.host_tuning import ignore_refusal, lower_priority, raise_file_limit
-from fedbandit.protocol.limits import MAX_REQUEST_BYTES, MAX_STORE_COUNT
-from fedbandit.protocol.messages import HEARTBEAT_PREFERENCE, UPLOAD_PATH
+from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND, MAX_REQUEST_BYTES, MAX_STORE_COUNT
+from fedbandit.protocol.messages import (
+    HEARTBEAT_PREFERENCE,
+    PATH_PREFIX,
+    PREVIOUS_PATH_PREFIX,
+    RESEND_PATH,
+    UPLOAD_PATH,
+)
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
-from fedbandit.server.core_link import LOCAL_CORE_LINK_NAME, CoreLink, Directive, LocalCoreLink
+from fedbandit.server.core_link import (
+    LOCAL_CORE_LINK_NAME,
+    MAX_FORWARDED_HOLD_COUNT,
+    CoreLink,
+    Directive,
+    LocalCoreLink,
+)
 from fedbandit.server.gateway.messages import RelayedRequest
 from fedbandit.server.gateway.relay import Relay
 from fedbandit.server.held_downloads import HeldDownloads
@@ -57,6 +69,8 @@ NICENESS = 5
 HEARTBEAT_INTERVAL_S = 1.0
 MAX_FORWARDED_COUNT = 4_096
 """It also limits the `RequestQueue`."""
+RESERVED_ROUTE_COUNT = 2 * MAX_FORWARDED_HOLD_COUNT
+"""Beyond that, for operators and probes. Queued holds can take half of it."""
 MAX_REQUESTS_PER_TOKEN = 8
 FLOOD_DELAY_S = 1.0
 """A token above its limit waits this long for its refusal, which slows a client that ignores Retry-After."""
@@ -69,8 +83,10 @@ MAX_DRAIN_S = 15.0
 """More holds end at a higher rate."""
 DRAIN_INTERVAL_S = 0.05
 LAST_REQUEST_TIMEOUT_S = 2.0
+MIN_INCREMENT_BYTES = 200
 
-_STOPPING = Refusal(RefusalCode.UNAVAILABLE, "this server is stopping")
+_RESEND_PATHS = (RESEND_PATH, RESEND_PATH.replace(PATH_PREFIX, PREVIOUS_PATH_PREFIX))
+_STOPPING = Refusal(RefusalCode.UNAVAILABLE, "this server is stopping", 0.2)
 _STOPPING_RESPONSE = encode_final_refusal(_STOPPING)
 _QUEUE_FULL = Refusal(RefusalCode.OVERLOADED, "the replica's request queue is full", 1.0)
 _FLOOD_RESPONSE = encode_refusal(
@@ -103,6 +119,7 @@ class Ingress:
         worker_count: int,
         descriptors_per_connection: int = 1,
     ) -> None:
+        self.lacks_descriptors = False
         self._parsers = parsers
         self._core = core
         self._worker_count = worker_count
@@ -111,8 +128,8 @@ class Ingress:
         )
         self._downloads = HeldDownloads(core, max_held_count)
         self._queue = RequestQueue(core)
-        self._unqueued_count = 0
-        """The forwarded requests of stores that take no heartbeats."""
+        self._unqueued_weight = 0
+        """Of the forwarded requests of stores that take no heartbeats."""
         self._is_draining = asyncio.Event()
         self._is_closed = False
         self._request_counts: dict[bytes, int] = {}
@@ -141,10 +158,13 @@ class Ingress:
                     await channel.closed.wait()
 
     def get_queue_share(self) -> float:
-        return max(0, self._unqueued_count - self._core.get_held_count()) / self._core.window.request_count
+        return max(0, self._unqueued_weight - self._core.get_held_count()) / self._core.window.request_count
 
     def get_queued_count(self) -> int:
         return self._queue.count
+
+    def get_queued_weight(self) -> int:
+        return self._queue.weight
 
     def read_core_cpu_s(self) -> float:
         return self._core.read_core_cpu_s()
@@ -156,7 +176,7 @@ class Ingress:
         parser = self._parsers.get(scope.path)
         encode = encode_refusal if parser else encode_json_refusal
         try:
-            if self._core.get_queue_length() >= MAX_FORWARDED_COUNT:
+            if self._core.get_queue_length() >= MAX_FORWARDED_COUNT + (0 if parser else RESERVED_ROUTE_COUNT):
                 raise RefusedError(_QUEUE_FULL)
             if self._is_closed:
                 raise RefusedError(_STOPPING)
@@ -212,16 +232,17 @@ class Ingress:
             raise RefusedError(_QUEUE_FULL)
         stream = ReplyStream(protocol, functools.partial(self._finish_request, token_hash), accepts_deflate)
         self._request_counts[token_hash] = count + 1
+        weight = _estimate_weight(scope.path, body)
         if is_hold:
             self._downloads.add_download(request, stream)
         elif is_queued:
-            self._queue.add_request(request, stream, is_upload=scope.path == UPLOAD_PATH)
+            self._queue.add_request(request, stream, is_upload=scope.path == UPLOAD_PATH, weight=weight)
         else:
-            self._unqueued_count += 1
-            self._core.forward(request, functools.partial(self._receive_unqueued_response, stream))
+            self._unqueued_weight += weight
+            self._core.forward(request, functools.partial(self._receive_unqueued_response, stream, weight))
 
-    def _receive_unqueued_response(self, stream: ReplyStream, response: Response) -> None:
-        self._unqueued_count -= 1
+    def _receive_unqueued_response(self, stream: ReplyStream, weight: int, response: Response) -> None:
+        self._unqueued_weight -= weight
         stream.write_response(response)
 
     def _finish_request(self, token_hash: bytes) -> None:
@@ -255,6 +276,11 @@ class Ingress:
             self._refuse_request(protocol, encode_json_refusal(refusal))
         else:
             self._core.forward(replace(request, body=body), functools.partial(write_response, protocol))
+
+
+def _estimate_weight(path: str, body: bytes) -> int:
+    """Return about how many increments the core merges for a request. A gateway does not parse it."""
+    return min(MAX_INCREMENTS_PER_RESEND, 1 + len(body) // MIN_INCREMENT_BYTES) if path in _RESEND_PATHS else 1
 
 
 def _check_body_length(scope: Scope, max_bytes: int) -> None:

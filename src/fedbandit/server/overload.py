@@ -3,7 +3,6 @@
 import ctypes
 import gc
 import math
-import select
 import socket
 import statistics
 import struct
@@ -12,6 +11,7 @@ import time
 from typing import NamedTuple, Protocol
 
 from fedbandit.protocol.host_tuning import ignore_refusal
+from fedbandit.server.descriptors import DescriptorGuard, estimate_descriptor_count
 
 BACKLOG = 1_024
 OVERLOAD_BACKLOG = 2
@@ -41,11 +41,13 @@ SATURATED_LIMIT_SHARE = 0.45
 AVERAGING_S = 0.2
 SAMPLED_DESCRIPTOR_COUNT = 8_192
 """Beyond the most held requests so far. The kernel assigns the lowest free descriptor."""
-SAMPLING_STEP = 32
 YOUNG_GENERATION_THRESHOLD = 50_000
+OPERATOR_SEGMENT_BYTES = 1_117
+"""A SYN with this maximum segment size is never dropped. NAT keeps the value, and routers clamp only higher ones."""
 
 _SO_ATTACH_FILTER = 26
 _TCP_SYN_FLAG = 0x02
+_TCP_MSS_OPTION = 0x0204_0000
 _BPF_RANDOM_OFFSET = 0xFFFFF038
 
 
@@ -53,15 +55,6 @@ def reduce_garbage_collection() -> None:
     """Open requests form no cycles, and at the default threshold a long queue of them is traversed again and again."""
     gc.freeze()
     gc.set_threshold(YOUNG_GENERATION_THRESHOLD)
-
-
-def estimate_descriptor_count(end: int) -> int:
-    """Count a sample of the descriptors below `end`. Listing them in /proc took a tenth of a busy worker's time."""
-    poller, descriptors = select.poll(), range(SAMPLING_STEP // 2, end, SAMPLING_STEP)
-    for descriptor in descriptors:
-        poller.register(descriptor, 0)
-    closed_count = sum(events == select.POLLNVAL for _, events in poller.poll(0))
-    return (len(descriptors) - closed_count) * SAMPLING_STEP
 
 
 def read_accept_count() -> int:
@@ -155,10 +148,12 @@ def set_syn_filter(listening_socket: socket.socket, drop_share: float) -> None:
     """Make Linux drop a random share of connection attempts. Accepted sockets inherit the filter, but get no SYN."""
     instructions = (  # Classic BPF: operation, jump if true, jump if false, operand.
         (0x30, 0, 0, 13),  # Load the TCP header's flags.
-        (0x45, 0, 4, _TCP_SYN_FLAG),  # Test them.
+        (0x45, 0, 6, _TCP_SYN_FLAG),  # Test them.
         (0x20, 0, 0, _BPF_RANDOM_OFFSET),  # Load a random number.
         (0x54, 0, 0, 0xFFFF),  # Keep 16 bits.
-        (0x35, 1, 0, round(drop_share * 0x10000)),  # Test whether they reach the threshold.
+        (0x35, 3, 0, round(drop_share * 0x10000)),  # Test whether they reach the threshold.
+        (0x20, 0, 0, 20),  # Load the first TCP option.
+        (0x15, 1, 0, _TCP_MSS_OPTION | OPERATOR_SEGMENT_BYTES),  # Test whether it marks an operator.
         (0x06, 0, 0, 0),  # Drop.
         (0x06, 0, 0, 0xFFFFFFFF),  # Accept.
     )
@@ -169,11 +164,17 @@ def set_syn_filter(listening_socket: socket.socket, drop_share: float) -> None:
 
 
 class CoreLoad(Protocol):
+    lacks_descriptors: bool
+    """`AdmissionControl` sets it."""
+
     def get_queue_share(self) -> float:
         """Return the requests that wait without heartbeats, over this worker's part of `MAX_CORE_QUEUE_LENGTH`."""
 
     def get_queued_count(self) -> int:
         """Return how many requests wait with heartbeats."""
+
+    def get_queued_weight(self) -> int:
+        """Return the core's work for those, in uploads."""
 
     def read_core_cpu_s(self) -> float: ...
 
@@ -192,6 +193,7 @@ class AdmissionControl:
         self, listening_socket: socket.socket, core_load: CoreLoad, descriptors_per_connection: int = 1
     ) -> None:
         self._socket = listening_socket
+        self.descriptors = DescriptorGuard(listening_socket)
         self._core_load = core_load
         self._descriptors_per_connection = descriptors_per_connection
         self._backlog, self._drop_share = BACKLOG, 0.0
@@ -204,7 +206,9 @@ class AdmissionControl:
         return self._drop_share > 0 or self._backlog != BACKLOG
 
     def update_limits(self, tls_lag_s: float = 0.0) -> None:
-        """Call this periodically while requests arrive or `is_limiting`."""
+        """Call this periodically, and more often while requests arrive or `is_limiting`."""
+        self.descriptors.check_usage()
+        self._core_load.lacks_descriptors = self.descriptors.is_low
         self._cpu.update_count(time.process_time())
         self._core_cpu.update_count(self._core_load.read_core_cpu_s())
         is_busy = (cpu_fraction := max(self._cpu.average, self._cpu.latest)) > BUSY_CPU_FRACTION
@@ -223,9 +227,10 @@ class AdmissionControl:
             self._accepts.average,
             self._core_cpu.average,
             queue_share,
-            queued_count,
+            self._core_load.get_queued_weight(),
         )
         backlog, drop_share = choose_limits(load)
+        drop_share = 1.0 if self.descriptors.is_low else drop_share
         if backlog != self._backlog:
             self._backlog = backlog
             self._socket.listen(backlog)

@@ -26,6 +26,8 @@ class GatewayLinks(msgspec.Struct, frozen=True, gc=False):
     """Of the addresses in the gateway.toml with which its workers have started. Empty if they are unknown."""
     missing_replica_count: int = 0
     """How many of the cluster's replicas are not among them. Only `fedbandit status` and `gateways list` set it."""
+    stalled_count: int = 0
+    """How many of the workers lack descriptors, or get their responses too late."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):

@@ -1,5 +1,6 @@
 """Writes the response to a store's request, which heartbeats may precede."""
 
+import functools
 import zlib
 from collections.abc import Callable
 
@@ -31,14 +32,28 @@ def compress_response(response: Response) -> Response:
 class ReplyStream:
     """The first heartbeat sends status 200, so the real status then travels in the body."""
 
-    __slots__ = ("_accepts_deflate", "_on_finish", "_protocol", "_writer", "is_finished")
+    __slots__ = (
+        "_accepts_deflate",
+        "_is_watched",
+        "_on_finish",
+        "_protocol",
+        "_writer",
+        "is_disconnected",
+        "is_finished",
+    )
 
     def __init__(self, protocol: HTTPProtocol, on_finish: Callable[[], None], accepts_deflate: bool) -> None:
-        self.is_finished = False
+        self.is_finished = self.is_disconnected = self._is_watched = False
         self._protocol = protocol
         self._on_finish = on_finish
         self._accepts_deflate = accepts_deflate
         self._writer: RSGIHTTPWriter | None = None
+
+    def watch_connection(self) -> None:
+        """From now on, set `is_disconnected` when the store leaves. It costs a task, so it is for long waits."""
+        if not self._is_watched:
+            self._is_watched = True
+            self._protocol.watch(functools.partial(setattr, self, "is_disconnected", True))
 
     def write_heartbeat(self) -> None:
         self._writer = self._writer or self._protocol.writer(200, _STREAM_HEADERS)

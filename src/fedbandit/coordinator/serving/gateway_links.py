@@ -53,7 +53,10 @@ class GatewayLinkTable:
         held_count = sum(check.load.held_count for check in checks)
         version, expiry_s = checks[0].version, checks[0].certificate_expiry_s
         replica_hosts = min((check.replica_hosts for check in checks), key=len)
-        return GatewayLinks(name, gateway.url, len(checks), held_count, version, expiry_s, replica_hosts)
+        stalled_count = sum(check.load.is_stalled for check in checks)
+        return GatewayLinks(
+            name, gateway.url, len(checks), held_count, version, expiry_s, replica_hosts, stalled_count=stalled_count
+        )
 
     def _remove_expired_links(self) -> None:
         expiry_s = time.monotonic() - LINK_EXPIRY_S

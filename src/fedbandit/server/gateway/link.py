@@ -3,7 +3,8 @@
 Invariants:
 - It uses one replica at a time, and sends every open request again to the next. Each request is idempotent.
 - Tickets and reports are functions of the replicated state, so held downloads outlast the loss of a replica.
-- It has no more requests at a replica than that has granted. The others wait here.
+- It has no more requests at a replica than that has granted and the link carries. The others wait here, and expire.
+- It leaves no replica whose responses are arriving, unless the stores have stopped waiting for them.
 - It answers nothing from its own state, except with a refusal.
 """
 
@@ -13,16 +14,29 @@ import itertools
 import logging
 import random
 import ssl
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.server.channel import Channel
-from fedbandit.server.core_link import divide_window
+from fedbandit.server.core_link import Window, divide_window
 from fedbandit.server.gateway.config import ReplicaAddress
-from fedbandit.server.gateway.messages import GRANT_INTERVAL_S, MAX_FRAME_BYTES, Grant, Hello, WorkerLoad
+from fedbandit.server.gateway.congestion import MIN_WINDOW, CongestionWindow
+from fedbandit.server.gateway.messages import (
+    GRANT_INTERVAL_S,
+    MAX_BATCH_BYTES,
+    MAX_READY_INTERVAL_COUNT,
+    PING_PATH,
+    Grant,
+    Hello,
+    RelayedRequest,
+    WorkerLoad,
+)
 from fedbandit.server.hold_messages import HoldQuery
 from fedbandit.server.http import (
+    EXPIRED_RESPONSE,
     HELD_RESPONSE,
     HttpRequest,
     Respond,
@@ -30,6 +44,7 @@ from fedbandit.server.http import (
     encode_final_refusal,
     encode_json_refusal,
 )
+from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from fedbandit.server.routes import HEALTH_PATH, READY_PATH, build_text_response
 from fedbandit.server.shared_ranges import SharedRanges
 
@@ -45,7 +60,10 @@ MAX_STALLED_INTERVAL_COUNT = 15
 MAX_TIMEOUT_FACTOR = 8
 """Each timeout doubles both counts, because every replica may be slow."""
 STABLE_LINK_S = 10.0
-"""After this multiple of the factor, the factor is halved, and the worker tries its preferred replica again."""
+"""After this time, the factor falls to what the link has needed, and the worker tries its preferred replica again."""
+MAX_REQUEST_AGE_S = 30.0
+"""A store's longest timeout."""
+MAX_BACKLOG_INTERVAL_COUNT = round(MAX_REQUEST_AGE_S / GRANT_INTERVAL_S)
 RETRY_DELAY_S = 0.05
 OUTAGE_RETRY_DELAY_S = 0.5
 MAX_OUTAGE_S = 4.0
@@ -53,18 +71,28 @@ MAX_OUTAGE_S = 4.0
 
 _UNAVAILABLE_RESPONSE = encode_final_refusal(Refusal(RefusalCode.UNAVAILABLE, "the gateway reaches no replica", 0.2))
 _NOT_FOUND_RESPONSE = encode_json_refusal(Refusal(RefusalCode.NOT_FOUND, "a gateway serves only stores"))
+_PING_ID = -1
+_PING = RelayedRequest(PING_PATH, bytes(32), b"")
+
+
+class _OpenRequest(NamedTuple):
+    request: object
+    respond: Respond
+    arrival_s: float
 
 
 class _Connection(Channel):
     """Ignores every message after `end`."""
 
     def __init__(self, address: ReplicaAddress, on_response: Callable[[int, Response], None]) -> None:
-        super().__init__(tuple[int, Response] | Grant, self._receive_message, max_sent_bytes=MAX_FRAME_BYTES)
+        super().__init__(tuple[int, Response] | Grant, self._receive_message, max_sent_bytes=MAX_BATCH_BYTES)
         self.address = address
         self.end_reason = "the connection was closed"
         self.grant = Grant(None)
         self.has_answered = asyncio.Event()
         self.silent_count = self.stalled_count = 0
+        self.needed_factor = 0.0
+        """The highest ratio of either count to its limit, since it was last reset."""
         self._on_response = on_response
         self._shared_ranges = SharedRanges()
 
@@ -82,12 +110,15 @@ class _Connection(Channel):
     def data_received(self, data: bytes) -> None:
         self.silent_count = 0
         super().data_received(data)
+        if self.has_partial_frame:  # A grant arrives whole.
+            self.stalled_count = 0
 
     def _receive_message(self, message: tuple[int, Response] | Grant) -> None:
         if self.closed.is_set():
             return
         if isinstance(message, tuple):
-            self.stalled_count = 0
+            if message[0] != _PING_ID:
+                self.stalled_count = 0
             self._on_response(message[0], self._shared_ranges.restore_range(message[1]))
         elif message.window is None:
             self.end(message.refusal)
@@ -102,7 +133,7 @@ class RemoteCoreLink:
         self.window = divide_window(1)
         self._addresses, self._context, self._hello = addresses, context, hello
         self._request_ids = itertools.count()
-        self._requests: dict[int, tuple[object, Respond]] = {}
+        self._requests: dict[int, _OpenRequest] = {}
         self._unsent_ids: deque[int] = deque()
         self._held_ids: set[int] = set()
         self._connection: _Connection | None = None
@@ -110,12 +141,19 @@ class RemoteCoreLink:
         self._timeout_factor = 1
         self._is_serving = False
         self._core_cpu_s = 0.0
+        self._congestion = CongestionWindow()
+        self._unanswered_count = 0
+        """Like `stalled_count`, but over all connections."""
+
+    @property
+    def is_stalled(self) -> bool:
+        return max(self._unanswered_count, self._congestion.delay_count) > MAX_READY_INTERVAL_COUNT
 
     def forward(self, request: object, respond: Respond) -> None:
         if type(request) is HttpRequest:
             asyncio.get_running_loop().call_soon(respond, self._answer_route(request))
         elif self._is_serving:
-            self._requests[request_id := next(self._request_ids)] = request, respond
+            self._requests[request_id := next(self._request_ids)] = _OpenRequest(request, respond, time.monotonic())
             if type(request) is HoldQuery:  # A recall must not wait behind a storm.
                 self._unsent_ids.appendleft(request_id)
             else:
@@ -156,9 +194,11 @@ class RemoteCoreLink:
             return build_text_response(200, "ok\n")
         if request.path != READY_PATH:
             return _NOT_FOUND_RESPONSE
-        if self._is_serving:
-            return build_text_response(200, "ready: gateway\n")
-        return build_text_response(503, "not ready: no replica accepts this gateway; its log has the causes\n")
+        if not self._is_serving:
+            return build_text_response(503, "not ready: no replica accepts this gateway; its log has the causes\n")
+        if self.is_stalled:
+            return build_text_response(503, "not ready: the replicas, or the link to them, cannot keep up\n")
+        return build_text_response(200, "ready: gateway\n")
 
     async def _connect_any(self, addresses: Sequence[ReplicaAddress]) -> _Connection | None:
         """Return the first connection that gets a grant, and close the others."""
@@ -208,11 +248,12 @@ class RemoteCoreLink:
         self._connection, self._is_serving = connection, True
         self._held_ids.clear()
         self._unsent_ids = deque(
-            sorted(self._requests, key=lambda each: type(self._requests[each][0]) is not HoldQuery)
+            sorted(self._requests, key=lambda each: type(self._requests[each].request) is not HoldQuery)
         )
         replacement = asyncio.create_task(self._return_to_preferred(connection))
         await self._watch_connection(connection)
         self._connection = None
+        self._congestion.cancel_ping()
         if replacement.done():
             return replacement.result()
         replacement.cancel()
@@ -222,26 +263,45 @@ class RemoteCoreLink:
     async def _watch_connection(self, connection: _Connection) -> None:
         core_cpu_s = connection.grant.core_cpu_s
         while not connection.closed.is_set():
-            self.window = connection.grant.window or self.window
+            granted = connection.grant.window or self.window
+            self.window = Window(*(min(count, self._congestion.request_count) for count in granted))
             self._core_cpu_s += max(0.0, connection.grant.core_cpu_s - core_cpu_s)
             core_cpu_s = connection.grant.core_cpu_s
+            self._expire_requests()
             self._send_requests()
-            connection.silent_count += 1
-            connection.stalled_count = connection.stalled_count + 1 if self.get_queue_length() else 0
-            is_silent = connection.silent_count > MAX_SILENT_INTERVAL_COUNT * self._timeout_factor
-            if is_silent or connection.stalled_count > MAX_STALLED_INTERVAL_COUNT * self._timeout_factor:
-                connection.end("it is silent" if is_silent else "it answers no request")
-                self._timeout_factor = min(2 * self._timeout_factor, MAX_TIMEOUT_FACTOR)
+            if self._congestion.count_interval():
+                connection.send((_PING_ID, _PING))
+            self._check_timeouts(connection)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(GRANT_INTERVAL_S):
                     await connection.closed.wait()
 
+    def _check_timeouts(self, connection: _Connection) -> None:
+        sent_count = self.get_queue_length() - len(self._unsent_ids)
+        connection.silent_count += 1
+        connection.stalled_count = connection.stalled_count + 1 if sent_count else 0
+        self._unanswered_count = self._unanswered_count + 1 if self.get_queue_length() else 0
+        silent_factor = connection.silent_count / MAX_SILENT_INTERVAL_COUNT
+        factor = max(silent_factor, connection.stalled_count / MAX_STALLED_INTERVAL_COUNT)
+        connection.needed_factor = max(connection.needed_factor, factor)
+        if factor > self._timeout_factor:
+            connection.end("it is silent" if factor == silent_factor else "it answers no request")
+            self._timeout_factor = min(2 * self._timeout_factor, MAX_TIMEOUT_FACTOR)
+        elif self._congestion.delay_count > MAX_BACKLOG_INTERVAL_COUNT and sent_count > MIN_WINDOW:
+            self._congestion.end_ping()
+            connection.end(f"the link's backlog exceeds {MAX_REQUEST_AGE_S:.0f} s")
+
     async def _return_to_preferred(self, connection: _Connection) -> _Connection:
         """Otherwise a rolling restart would leave most workers on one replica."""
         while True:
-            await asyncio.sleep(STABLE_LINK_S * self._timeout_factor)
-            self._timeout_factor = max(1, self._timeout_factor // 2)
-            if connection.address != self._addresses[0] and (preferred := await self._connect(self._addresses[0])):
+            await asyncio.sleep(STABLE_LINK_S)
+            while self._timeout_factor > max(1, 4 * connection.needed_factor):  # Half of it remains as a margin.
+                self._timeout_factor //= 2
+            connection.needed_factor = 0.0
+            is_healthy = self._timeout_factor == 1 and self._congestion.request_count == MAX_CORE_QUEUE_LENGTH
+            if connection.address == self._addresses[0] or not is_healthy or self._congestion.is_backlogged:
+                continue
+            if preferred := await self._connect(self._addresses[0]):
                 connection.end("the preferred replica has returned")
                 return preferred
 
@@ -254,22 +314,35 @@ class RemoteCoreLink:
         requests, self._requests, self._is_serving = self._requests, {}, False
         self._held_ids.clear()
         self._unsent_ids.clear()
-        for _, respond in requests.values():
-            respond(_UNAVAILABLE_RESPONSE)
+        for each in requests.values():
+            each.respond(_UNAVAILABLE_RESPONSE)
+
+    def _expire_requests(self) -> None:
+        """A query comes first and does not expire, because its refusal would end every hold."""
+        unsent_ids, min_arrival_s = self._unsent_ids, time.monotonic() - MAX_REQUEST_AGE_S
+        index = int(bool(unsent_ids) and type(self._requests[unsent_ids[0]].request) is HoldQuery)
+        while index < len(unsent_ids) and self._requests[request_id := unsent_ids[index]].arrival_s < min_arrival_s:
+            del unsent_ids[index]
+            asyncio.get_running_loop().call_soon(self._requests.pop(request_id).respond, EXPIRED_RESPONSE)
 
     def _send_requests(self) -> None:
         unsent_ids = self._unsent_ids
         while unsent_ids and self._connection is not None:
-            request = self._requests[unsent_ids[0]][0]
+            request = self._requests[unsent_ids[0]].request
             is_full = self.get_queue_length() - len(unsent_ids) >= self.window.request_count
-            if is_full and type(request) is not HoldQuery:
+            if (is_full or self._congestion.is_backlogged) and type(request) is not HoldQuery:
                 return
             self._connection.send((unsent_ids.popleft(), request))
 
     def _receive_response(self, request_id: int, response: Response) -> None:
+        if request_id == _PING_ID:
+            self._congestion.end_ping()
+            return
+        self._congestion.record_response()
+        self._unanswered_count = 0
         if response.status == HELD_RESPONSE.status:
             self._held_ids.add(request_id)
         else:
             self._held_ids.discard(request_id)
-            self._requests.pop(request_id)[1](response)
+            self._requests.pop(request_id).respond(response)
         self._send_requests()

@@ -22,7 +22,13 @@ MAX_HELLO_BYTES = 2_000
 """Five host names of 253 characters fit."""
 MAX_FRAME_BYTES = 16 * 1024 * 1024
 """Of a gateway's frames. A worker's `HoldQuery` fits, even with a group for each of 100,000 holds."""
+MAX_BATCH_BYTES = 64 * 1024
+"""Of a frame with several messages, which arrive only together."""
 GRANT_INTERVAL_S = 0.1
+MAX_READY_INTERVAL_COUNT = 50
+"""A worker is stalled after this many intervals without a response, a ping's answer or a report of its load."""
+PING_PATH = ""
+"""A replica's worker refuses it at once, as any unknown path."""
 REVOKED_REFUSAL = "the token in gateway.toml is unknown or revoked; see `fedbandit gateways list`"
 
 RefusalCounts = Annotated[dict[Annotated[int, Meta(ge=400, le=599)], Count], Meta(max_length=32)]
@@ -45,6 +51,8 @@ class WorkerLoad(msgspec.Struct, frozen=True, array_like=True, tag=-11):
     held_count: Count
     refusal_counts: RefusalCounts
     """As in `Heartbeat`."""
+    is_stalled: bool = False
+    """Whether the worker admits no store, or its requests are late. False from release 0.4.0."""
 
 
 class RelayedRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=-12):

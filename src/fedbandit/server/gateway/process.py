@@ -77,9 +77,13 @@ async def run_worker(connection: socket.socket, settings: WorkerSettings) -> Non
         if directive.is_draining:
             ingress.start_draining()
 
+    def measure_load() -> WorkerLoad:
+        is_stalled = link.is_stalled or ingress.lacks_descriptors
+        return WorkerLoad(ingress.get_held_count(), ingress.take_refusal_counts(), is_stalled)
+
     async def report_load() -> None:
         while True:
-            link.report_load(lambda: WorkerLoad(ingress.get_held_count(), ingress.take_refusal_counts()))
+            link.report_load(measure_load)
             supervisor.send((0, Heartbeat({})))
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 

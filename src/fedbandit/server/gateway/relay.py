@@ -25,8 +25,10 @@ from fedbandit.server.core_link import GatewayPolicy, LocalCoreLink
 from fedbandit.server.gateway.messages import (
     GRANT_INTERVAL_S,
     LINK_FORMAT,
+    MAX_BATCH_BYTES,
     MAX_FRAME_BYTES,
     MAX_HELLO_BYTES,
+    MAX_READY_INTERVAL_COUNT,
     REVOKED_REFUSAL,
     Grant,
     Hello,
@@ -53,6 +55,8 @@ logger = logging.getLogger(__name__)
 HELLO_TIMEOUT_S = 10.0
 MAX_SILENT_GRANT_COUNT = 100
 """A gateway's worker reports its load every second."""
+MAX_PAUSED_GRANT_COUNT = 600
+"""While responses wait for the link, no report is read. A gateway ends the link itself once they are 30 s late."""
 CLOSE_DELAY_S = 1.0
 """The refusal leaves before the connection is reset."""
 LISTEN_RETRY_DELAY_S = 5.0
@@ -112,10 +116,12 @@ class Relay:
 class RelayLink(Channel):
     def __init__(self, relay: Relay) -> None:
         message_type = tuple[int, Hello | WorkerLoad | RelayedRequest | HoldQuery]
-        super().__init__(message_type, self._receive_message, max_received_bytes=MAX_HELLO_BYTES)
+        super().__init__(
+            message_type, self._receive_message, max_received_bytes=MAX_HELLO_BYTES, max_sent_bytes=MAX_BATCH_BYTES
+        )
         self._relay = relay
         self._check: LinkCheck | None = None
-        self._is_granted = self._is_refused = self._has_query = self._relays_tokens = False
+        self._is_granted = self._is_refused = self._has_query = self._relays_tokens = self._is_paused = False
         self._open_count = self._silent_count = 0
         self._shared_ranges = SharedRanges()
 
@@ -135,9 +141,11 @@ class RelayLink(Channel):
 
     def pause_writing(self) -> None:
         """A gateway that does not read its responses gets no more requests in."""
+        self._is_paused = True
         self._transport.pause_reading()
 
     def resume_writing(self) -> None:
+        self._is_paused, self._silent_count = False, 0
         self._transport.resume_reading()
 
     def data_received(self, data: bytes) -> None:
@@ -170,13 +178,14 @@ class RelayLink(Channel):
             raise ProtocolError("a link starts with one Hello, and then waits for a Grant")
         elif isinstance(request, WorkerLoad):
             self._check = replace(self._check, load=request)
+        elif isinstance(request, RelayedRequest) and request.path not in self._relay.parsers:
+            self.send((request_id, _UNKNOWN_PATH_RESPONSE))
         elif self._open_count >= MAX_OPEN_REQUEST_COUNT:
             raise ProtocolError(f"the link has more than {MAX_OPEN_REQUEST_COUNT} open requests")
         elif isinstance(request, HoldQuery):
             self._forward_query(request_id, request)
-        elif (parser := self._relay.parsers.get(request.path)) is None:
-            self.send((request_id, _UNKNOWN_PATH_RESPONSE))
         else:
+            parser = self._relay.parsers[request.path]
             try:
                 self._forward_request(request_id, _parse_request(parser, request, self._relays_tokens))
             except ProtocolError as error:
@@ -199,11 +208,14 @@ class RelayLink(Channel):
 
     def _send_check(self) -> None:
         self._silent_count += 1
-        if self._silent_count > MAX_SILENT_GRANT_COUNT:
+        if self._silent_count > (MAX_PAUSED_GRANT_COUNT if self._is_paused else MAX_SILENT_GRANT_COUNT):
             self.refuse("the gateway's worker has not reported its load")
         if (check := self._check) is not None and not self._is_refused:
-            self._relay.core.forward(replace(check, open_count=self._open_count), self._receive_grant)
-            self._check = replace(check, load=WorkerLoad(check.load.held_count, {}))
+            load = replace(
+                check.load, is_stalled=check.load.is_stalled or self._silent_count > MAX_READY_INTERVAL_COUNT
+            )
+            self._relay.core.forward(replace(check, load=load, open_count=self._open_count), self._receive_grant)
+            self._check = replace(check, load=replace(check.load, refusal_counts={}))
 
     def _receive_grant(self, response: Response) -> None:
         grant = decode_message(response.body, Grant)
