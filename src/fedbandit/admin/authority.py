@@ -16,6 +16,7 @@ from fedbandit.admin.client import ServiceClient
 from fedbandit.admin.deployment_directory import DeploymentDirectory
 from fedbandit.admin.health import ReplicaReport, combine_gateways, probe_replicas
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.files import has_file
 from fedbandit.replication import certificates
 from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import (
@@ -89,7 +90,7 @@ class Authority:
 
     def distrust_predecessors(self, client: ServiceClient[Any]) -> None:
         """Trust only the current authority, once every replica and gateway presents a certificate from it."""
-        if not self._chain_path.exists():
+        if not has_file(self._chain_path):
             raise InputError("there is no rotation to finish; run `fedbandit certificates rotate-authority` first")
         config = msgspec.structs.replace(client.config, ca_certificate=self._credential.certificate_pem.decode())
         for report in (reports := probe_replicas(type(client)(config))):
@@ -114,7 +115,7 @@ class Authority:
                 )
 
     def _read_chain(self) -> list[x509.Certificate]:
-        return certificates.read_bundle(self._chain_path) if self._chain_path.exists() else []
+        return certificates.read_bundle(self._chain_path) if has_file(self._chain_path) else []
 
 
 def _check_distinct_key_paths(directory: DeploymentDirectory) -> None:

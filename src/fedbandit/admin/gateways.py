@@ -17,7 +17,7 @@ from fedbandit.coordinator.operator_changes.changes import SetGateway
 from fedbandit.coordinator.state.gateways import ADDRESSES_PATH, Addresses, Gateway
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.files import create_directory_durably, sync_directory, write_atomically
+from fedbandit.protocol.files import create_directory_durably, has_file, sync_directory, write_atomically
 from fedbandit.replication.configuration import SUPPORTED_MEMBER_COUNTS, Name, choose_listen_address
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.deployment import PORTS_PER_REPLICA, find_free_ports
@@ -108,7 +108,7 @@ def write_local_gateways(
 
 def delete_gateway(directory: DeploymentDirectory, name: str) -> None:
     with lock_directory(directory.path):
-        if (path := get_gateway_path(directory, name).parent).exists():
+        if has_file(path := get_gateway_path(directory, name).parent):
             shutil.rmtree(path)
             sync_directory(path.parent)
 

@@ -24,6 +24,7 @@ from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_file import decode_settings
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ConfigurationError
+from fedbandit.protocol.files import has_file
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.replication.checksums import DamagedDataError
 from fedbandit.server.http import hash_token
@@ -56,7 +57,7 @@ class _RecordFile:
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
-        if not self.path.exists():
+        if not has_file(self.path):
             self.path.touch(mode=0o600)
         try:
             with contextlib.closing(sqlite3.connect(self.path, timeout=60)) as connection, connection:

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import asdict, replace
 
+from fedbandit.protocol.files import has_file
 from fedbandit.protocol.store_config import StoreConfig
 
 logger = logging.getLogger(__name__)
@@ -23,7 +24,7 @@ def keep_own_settings(config: StoreConfig, path: Path, public_names: Collection[
 
     The file's URLs of `public_names` stay too. Any others stand for the replicas, and become those of `config`.
     """
-    content = path.read_bytes() if path.is_file() else b""
+    content = path.read_bytes() if has_file(path) else b""
     if not content:
         return config
     try:

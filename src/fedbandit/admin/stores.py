@@ -37,6 +37,7 @@ from fedbandit.coordinator.operator_changes.changes import (
 from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.files import has_file
 from fedbandit.protocol.limits import MAX_CHAIN_TAG_COUNT, MAX_SEGMENT_COUNT
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.protocol.store_profile import StoreProfile, compute_utc_offsets
@@ -304,7 +305,7 @@ def list_ids_without_file(session: AdminSession, store_ids: Collection[str]) -> 
 def _has_config_file(session: AdminSession, store_id: str) -> bool:
     """An empty file is what an interrupted write leaves."""
     path = get_store_config_path(session.stores_directory, store_id)
-    return path.exists() and path.stat().st_size > 0
+    return has_file(path) and path.stat().st_size > 0
 
 
 def write_configs(session: AdminSession, stores: Sequence[StoreRecord], edits: ConfigEdits = NO_EDITS) -> WriteReport:

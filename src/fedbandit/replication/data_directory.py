@@ -14,7 +14,13 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.protocol.errors import StorageError
-from fedbandit.protocol.files import create_directory_durably, remove_durably, sync_directory, write_atomically
+from fedbandit.protocol.files import (
+    create_directory_durably,
+    has_file,
+    remove_durably,
+    sync_directory,
+    write_atomically,
+)
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
 from fedbandit.replication.etcd.versions import EtcdVersion
 
@@ -127,7 +133,7 @@ class DataDirectory:
 
     def read_etcd_version(self) -> EtcdVersion | None:
         """Return the version that last served from `etcd_directory`, if that is known."""
-        content = _read_verified(self._etcd_version_path) if self.etcd_directory.exists() else None
+        content = _read_verified(self._etcd_version_path) if has_file(self.etcd_directory) else None
         return EtcdVersion.parse(content.decode()) if content else None
 
     def write_etcd_version(self, version: EtcdVersion) -> None:
@@ -140,7 +146,7 @@ class DataDirectory:
 
     def retain_etcd_data(self) -> None:
         """Move the log to `replaced_directory`. If that exists, the log is an unverified copy, and is removed."""
-        if self.etcd_directory.exists() and not self.replaced_directory.exists():
+        if has_file(self.etcd_directory) and not has_file(self.replaced_directory):
             self.etcd_directory.rename(self.replaced_directory)
         self.remove_etcd_data()
 
@@ -155,8 +161,8 @@ class DataDirectory:
 
     def _install_received_log(self) -> None:
         """The previous log is moved away only after its copy is complete. An earlier interruption discards the copy."""
-        if self._received_directory.exists():
-            if self.etcd_directory.exists():
+        if has_file(self._received_directory):
+            if has_file(self.etcd_directory):
                 shutil.rmtree(self._received_directory)
             else:
                 self._received_directory.rename(self.etcd_directory)
@@ -169,19 +175,19 @@ class DataDirectory:
         """Rename first, so that a crash cannot leave a partial log that looks usable."""
         discarded_directory = self.path / "etcd.discarded"
         shutil.rmtree(discarded_directory, ignore_errors=True)
-        if directory.exists():
+        if has_file(directory):
             directory.rename(discarded_directory)
             sync_directory(self.path)
             shutil.rmtree(discarded_directory)
 
     @property
     def has_replicated_log(self) -> bool:
-        return self.etcd_directory.exists() or self._genesis_path.exists()
+        return has_file(self.etcd_directory) or has_file(self._genesis_path)
 
     def list_log_paths(self) -> list[Path]:
         log_paths = (self._marker_path, self._genesis_path, self.etcd_directory, self.sqlite_directory)
         other_paths = (self.replaced_directory, self._etcd_version_path, *self._identity_paths)
-        return [path for path in (*log_paths, *other_paths) if path.exists()]
+        return [path for path in (*log_paths, *other_paths) if has_file(path)]
 
     def archive_log(self) -> None:
         """Move the log into a new `superseded-*` directory, which only an operator deletes."""
@@ -203,11 +209,11 @@ class DataDirectory:
         self._install_staged_log()
 
     def _install_staged_log(self) -> None:
-        if self._staged_directory.exists():
+        if has_file(self._staged_directory):
             sync_directory(self.path)
             self.archive_log()
             self._staged_directory.rename(self._installing_directory)
-        if self._installing_directory.exists():
+        if has_file(self._installing_directory):
             sync_directory(self.path)
             for path in list(self._installing_directory.iterdir()):
                 path.rename(self.path / path.name)

@@ -16,7 +16,7 @@ from typing import NoReturn
 import msgspec
 
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError, StorageError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import has_file, write_atomically
 from fedbandit.replication.configuration import Member, ReplicationConfiguration, find_etcd
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
 from fedbandit.replication.etcd.versions import read_etcd_version
@@ -53,10 +53,10 @@ def prepare_founder(directory: DataDirectory, cluster_id: str) -> None:
 def is_conversion_due(configuration: ReplicationConfiguration) -> bool:
     """Return whether the replica has several members, and still its embedded log."""
     directory = DataDirectory(Path(configuration.data_directory))
-    if configuration.is_embedded or not directory.sqlite_directory.exists():
+    if configuration.is_embedded or not has_file(directory.sqlite_directory):
         return False
     with directory.lock():  # It finishes an interrupted conversion.
-        return directory.sqlite_directory.exists()
+        return has_file(directory.sqlite_directory)
 
 
 async def watch_members(
@@ -68,7 +68,7 @@ async def watch_members(
 
 
 def check_not_superseded(directory: DataDirectory) -> None:
-    if (directory.sqlite_directory / SUPERSEDED_FILE_NAME).exists():
+    if has_file(directory.sqlite_directory / SUPERSEDED_FILE_NAME):
         raise StorageError(
             f"data_directory {directory.path} is from before the growth, and the other replicas serve a later log; "
             "copy the replica.toml that lists all of them to this host, and start it again"

@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 from fedbandit.protocol.errors import StorageError
+from fedbandit.protocol.files import has_file
 from fedbandit.replication import growth
 from fedbandit.replication.configuration import Member, ReplicationConfiguration
 from fedbandit.replication.data_directory import BootstrapMarker, DataDirectory, Identity
@@ -60,7 +61,7 @@ async def open_log(
                 directory.write_identity(identity)
         if configuration.is_embedded:
             _require_identity(directory, configuration)
-            if directory.has_replicated_log and not directory.sqlite_directory.exists():
+            if directory.has_replicated_log and not has_file(directory.sqlite_directory):
                 raise StorageError(
                     f"data_directory {directory.path} holds a replicated log, and members lists only this replica; "
                     "put back the replica.toml that lists all"
@@ -73,7 +74,7 @@ async def open_log(
                     stack.callback(tasks.create_task(growth.answer_peers(configuration, directory)).cancel)
                 yield embedded_log
         else:
-            if directory.sqlite_directory.exists():
+            if has_file(directory.sqlite_directory):
                 await growth.convert_log(configuration, directory, load_witness)
             async with open_supervised_log(configuration, directory, load_members) as replicated_log:
                 yield replicated_log
@@ -87,7 +88,7 @@ async def read_log_offline(configuration: ReplicationConfiguration) -> list[Snap
     directory = DataDirectory(Path(configuration.data_directory))
     with directory.lock():
         _require_identity(directory, configuration)
-        if not directory.sqlite_directory.exists():
+        if not has_file(directory.sqlite_directory):
             return await read_stopped_member(configuration, directory)
         async with open_sqlite_log(directory.sqlite_directory, allow_truncation=True) as log:
             return await read_until(log.follow(), await log.read_commit_position())

@@ -7,7 +7,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import has_file, write_atomically
 from fedbandit.replication.checksums import DamagedDataError, add_checksum, verify_checksum
 
 SLOT_BYTES = 4096
@@ -17,7 +17,7 @@ SLOT_COUNT = 2
 
 def read_position(path: Path) -> int:
     """Return 0 if `path` does not exist. Raise DamagedDataError if no copy is valid."""
-    if not path.exists():
+    if not has_file(path):
         return 0
     content, positions = path.read_bytes(), []
     for offset in range(0, SLOT_COUNT * SLOT_BYTES, SLOT_BYTES):
@@ -30,7 +30,7 @@ def read_position(path: Path) -> int:
 
 def write_position(path: Path, position: int) -> None:
     content = add_checksum(b"%d" % position).ljust(SLOT_BYTES) * SLOT_COUNT
-    if not path.exists():
+    if not has_file(path):
         return write_atomically(path, content)
     with path.open("r+b") as file:
         file.write(content)

@@ -13,7 +13,7 @@ from cryptography import x509
 
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.errors import ConfigurationError
-from fedbandit.protocol.files import create_directory_durably, write_atomically
+from fedbandit.protocol.files import create_directory_durably, has_file, write_atomically
 from fedbandit.replication import certificates
 from fedbandit.replication.configuration import (
     DEFAULT_ELECTION_TIMEOUT_S,
@@ -64,7 +64,7 @@ class ClusterOptions:
 @contextlib.contextmanager
 def create_directory(directory: Path) -> Iterator[None]:
     """Create `directory`, which may exist if it is empty. If the context fails, remove what it wrote."""
-    did_exist = directory.exists()
+    did_exist = has_file(directory)
     if did_exist and any(directory.iterdir()):
         raise ConfigurationError(f"{directory} is not empty")
     create_directory_durably(directory)

@@ -14,7 +14,7 @@ from fedbandit.cli.recovery_options import add_recovery_options, changes_option,
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import has_file, write_atomically
 from fedbandit.server.config import load_replica_config
 
 
@@ -28,7 +28,7 @@ def command() -> None:
 @session_option
 def create_backup(path: Path, session: AdminSession) -> None:
     """Write the running cluster's state, with everything acknowledged so far, to a new FILE."""
-    if path.exists():
+    if has_file(path):
         raise InputError(f"{path} exists; choose another name")
     if not path.parent.is_dir():
         raise InputError(f"{path.parent} is not a directory")

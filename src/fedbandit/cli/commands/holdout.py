@@ -26,6 +26,7 @@ from fedbandit.coordinator.holdout.consequences import EXISTING_SYSTEM_RELEASE, 
 from fedbandit.coordinator.operator_changes.changes import SetHoldout
 from fedbandit.coordinator.operator_changes.consequences import check_consequences
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.files import has_file
 from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.store_totals import read_store_totals
 
@@ -75,7 +76,7 @@ def start_holdout(
         raise InputError("--offer and --existing-system exclude each other")
     click.get_current_context().with_resource(lock_directory(session.config_path.parent))
     path = session.config_path.with_name(FILE_NAME)
-    assignment = load_assignment(path) if path.exists() else None
+    assignment = load_assignment(path) if has_file(path) else None
     if assignment is not None and assignment.end_s is None:
         click.echo(f"Keeping the draw and the offers in {path}. For others, run `fedbandit holdout stop` first.")
     else:
@@ -128,7 +129,7 @@ def stop_holdout(session: AdminSession) -> None:
     click.get_current_context().with_resource(lock_directory(session.config_path.parent))
     summary = session.apply_change(SetHoldout(()))
     path = session.config_path.with_name(FILE_NAME)
-    if path.exists() and (assignment := load_assignment(path)).end_s is None:
+    if has_file(path) and (assignment := load_assignment(path)).end_s is None:
         save_assignment(path, replace(assignment, end_s=session.client.get_status().time_s))
     click.echo(f"{summary.updated_count:,} stores learn again from their next download.")
 

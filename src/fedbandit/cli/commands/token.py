@@ -10,7 +10,7 @@ from fedbandit.cli.admin_options import admin_token_session_option
 from fedbandit.coordinator.admin.tokens import derive_token
 from fedbandit.coordinator.operator_changes.changes import SetAdminToken
 from fedbandit.protocol.codec import load_toml
-from fedbandit.protocol.files import sync_directory, write_atomically
+from fedbandit.protocol.files import has_file, sync_directory, write_atomically
 from fedbandit.protocol.refusals import RefusedError
 from fedbandit.server.http import generate_token, hash_token
 
@@ -59,7 +59,7 @@ def rotate_admin_token(session: AdminSession) -> None:
 def _replace_admin_token(session: AdminSession) -> None:
     """Of an interrupted run's pending file, only the token is reused, because the cluster may already hold it."""
     pending_path = session.config_path.with_name(f"{session.config_path.name}.pending")
-    token = load_toml(pending_path, AdminConfig).token if pending_path.exists() else generate_token()
+    token = load_toml(pending_path, AdminConfig).token if has_file(pending_path) else generate_token()
     write_atomically(pending_path, msgspec.toml.encode(msgspec.structs.replace(session.client.config, token=token)))
     change = SetAdminToken(hash_token(token))
     try:

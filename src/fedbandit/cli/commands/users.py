@@ -15,7 +15,7 @@ from fedbandit.coordinator.console.paths import SIGN_IN
 from fedbandit.coordinator.operator_changes.changes import AddUser, RemoveUser
 from fedbandit.coordinator.users.records import Role
 from fedbandit.protocol.errors import InputError
-from fedbandit.protocol.files import create_directory_durably, limit_file_name, write_atomically
+from fedbandit.protocol.files import create_directory_durably, has_file, limit_file_name, write_atomically
 from fedbandit.server.http import generate_token, hash_token
 
 USERS_DIRECTORY_NAME = "users"
@@ -50,7 +50,7 @@ def add_user(name: str, role: Role, output_path: Path | None, session: AdminSess
         directory = session.config_path.parent / USERS_DIRECTORY_NAME
         create_directory_durably(directory, 0o700)
         output_path = directory / limit_file_name(quote(name, safe="@"), ".toml")
-    elif output_path.exists() or not output_path.parent.is_dir():
+    elif has_file(output_path) or not output_path.parent.is_dir():
         raise InputError(f"--output {output_path} must be a new file in an existing directory")
     token, config = generate_token(), session.client.config
     session.apply_change(AddUser(name, role, hash_token(token)))

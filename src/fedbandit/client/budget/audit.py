@@ -13,6 +13,7 @@ from fedbandit.client.storage.saved_state import read_saved_state
 from fedbandit.privacy.budget import compute_noise_variance, convert_to_epsilon
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.errors import StorageError
+from fedbandit.protocol.files import has_file
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.store_config import PrivacyConfig, StoreConfig
 from fedbandit.protocol.view import ViewVersion
@@ -79,7 +80,7 @@ def read_increments(state_directory: Path) -> list[SealedIncrement]:
 
 def build_audit_report(config: StoreConfig, state_directory: Path) -> AuditReport:
     path = state_directory / FILE_NAME
-    if not path.exists():
+    if not has_file(path):
         raise StorageError(f"{path} does not exist, so store {config.store_id} has never run with this state directory")
     records = read_saved_state(state_directory, [Table.SECTIONS, Table.INCREMENTS, Table.KEY_CHARGES]).records
     migrate_records(records, MigrationContext(config, lambda: filter(None, records.tables[Table.INCREMENTS].values())))

@@ -27,7 +27,7 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.coordinator.state.store_changes import StoreChangeCursor
 from fedbandit.protocol.errors import FedbanditError, StorageError
-from fedbandit.protocol.files import write_atomically
+from fedbandit.protocol.files import has_file, write_atomically
 from fedbandit.protocol.view import ViewVersion
 from fedbandit.protocol.worker import start_call
 from fedbandit.replication.group_commit import GroupCommit
@@ -59,7 +59,7 @@ STORES_PER_STEP = 500
 def read_settings_file(config: ReplicaConfig) -> Settings | None:
     """Return None if there is none. Raises `FedbanditError` or `OSError`."""
     path = Path(config.settings_path)
-    return decode_settings(path.read_bytes(), config.replication.cluster_id, str(path)) if path.exists() else None
+    return decode_settings(path.read_bytes(), config.replication.cluster_id, str(path)) if has_file(path) else None
 
 
 def capture_update(state: CoordinatorState, store_ids: Sequence[str]) -> Settings:
