@@ -34,14 +34,19 @@ def print_quotas(chain):
         )
     )
     wait_until(lambda: not chain.admin.get_caps().unreleased_round_count)
-    for store_id in list(STORES) * 2:  # Each start takes a new lease of 8 prints.
+    for store_id in STORES:
         with chain.open_store(store_id, is_sealing=False) as store:
-            for _ in range(2):
-                age_s = store.get_status().view_age_s
-                wait_for_sync(store, lambda status, previous_s=age_s: status.view_age_s < previous_s)
-            decisions = [store.select_offer(["apple"], is_private=True) for _ in range(PRINT_CAP)]
-            print_count += sum(each.offer_id == "apple" for each in decisions)
+            while count := print_lease(store):
+                print_count += count
     return print_count
+
+
+def print_lease(store):
+    """The commit of a view renews a lease that is due."""
+    for _ in range(2):
+        version = store.get_status().view_version
+        wait_for_sync(store, lambda status, previous=version: status.view_version > previous)
+    return sum(store.select_offer(["apple"], is_private=True).offer_id == "apple" for _ in range(PRINT_CAP))
 
 
 def restore_chain(chain, backup_path, *, loses_disks):

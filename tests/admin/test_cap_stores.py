@@ -42,7 +42,8 @@ def test_cap_holds_and_is_delivered_through_moves_and_re_enrolment(tmp_path):
         wait_until(lambda: not chain.admin.get_caps().unreleased_round_count)
 
     def move_stores(segments):
-        chain.admin.submit_change(UpsertStores(tuple(Enrolment(*each, None, None) for each in segments.items())))
+        change = UpsertStores(tuple(Enrolment(*each, None, None) for each in segments.items()))
+        chain.admin.submit_change(change, is_confirmed=True)
 
     with (
         run_chain(tmp_path / "chain", stores={"001": "city", "002": "rural"}) as chain,

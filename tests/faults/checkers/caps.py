@@ -20,18 +20,20 @@ def count_prints(history: History) -> int:
 
 
 def sum_quotas(history: History) -> Counter[str]:
-    """Return by store what its holders can have received. Replies overlap after a lost one or a crash."""
-    totals: dict[tuple[str, bytes, int], dict[int, int]] = {}
+    """Return by store what its holders can have received. Replies overlap after a lost one or a crash.
+
+    They overlap across a restore too, because a new epoch serves the earlier rounds after the request's cursor.
+    """
+    totals: dict[tuple[str, bytes], dict[tuple[int, int], int]] = {}
     for exchange in history.get_exchanges(ViewReply | UploadReply):
         known, grant = getattr(exchange.request, "known", None), exchange.reply.view.quota_grant
         if grant is not None:
-            by_round = totals.setdefault((exchange.store_id, known.quota_holder.holder_id, grant.cursor.epoch), {0: 0})
-            first_round = known.quota_cursor.round_count * (known.quota_cursor.epoch == grant.cursor.epoch)
-            total = by_round[first_round] + sum(grant.print_counts)
-            by_round[grant.cursor.round_count] = max(total, by_round.get(grant.cursor.round_count, 0))
+            by_cursor = totals.setdefault((exchange.store_id, known.quota_holder.holder_id), {(0, 0): 0})
+            total = by_cursor[known.quota_cursor] + sum(grant.print_counts)
+            by_cursor[grant.cursor] = max(total, by_cursor.get(grant.cursor, 0))
     quotas: Counter[str] = Counter()
-    for (store_id, _, _), by_round in totals.items():
-        quotas[store_id] += max(by_round.values())
+    for (store_id, _), by_cursor in totals.items():
+        quotas[store_id] += max(by_cursor.values())
     return quotas
 
 
