@@ -18,7 +18,7 @@ from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.coordinator.caps.planning import plan_grants
 from fedbandit.coordinator.operator_changes.changes import Enrolment
 from fedbandit.coordinator.operator_changes.operator_commands import apply_change
-from fedbandit.coordinator.serving.store_api import PARSERS, answer_request
+from fedbandit.coordinator.serving.store_api import PARSERS, add_generation, answer_request
 from fedbandit.coordinator.state import genesis
 from fedbandit.coordinator.state.commands import PublishEstimates, ReportMirroredChange, SegmentEstimates, Tick
 from fedbandit.coordinator.state.machine import CoordinatorMachine
@@ -132,6 +132,7 @@ class Coordinator:
         time_ms, logged_time = round((self.clock.true_s + self.clock_error_s) * 1000), self.machine.state.logged_time
         self.apply_command(Tick("replica", 1, time_ms, time_correction_number=logged_time.correction_number))
         request = msgspec.structs.replace(PARSERS[path](hash_token(TOKEN), body), held_s=held_s)
+        request = add_generation(self.machine.state, request)
         if answer_request(self.machine.state, request) is None:
             self.apply_command(request.command)
         self.grant_quotas()

@@ -1,5 +1,7 @@
 """What a crash forfeits, and what a store keeps of a quota through changes of the offer."""
 
+import shutil
+
 import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
@@ -8,13 +10,16 @@ from msgspec.structs import replace
 from fedbandit.client.decisions.traffic import Traffic
 from fedbandit.client.quotas.balances import QuotaBalances, Step
 from fedbandit.client.storage.records import Records, Section
-from fedbandit.coordinator.operator_changes.changes import RetireOffers, UpdateOffers, UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import ResumeGrants, RetireOffers, UpdateOffers, UpsertOffers
+from fedbandit.coordinator.state.genesis import decode_state
+from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.learning.store import learner
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant
-from tests.client.harness import START_S, FixedPlanner
-from tests.client.test_caps import CAPPED, Chain, replace_state
+from tests.client.harness import START_S, FixedPlanner, SnapshotClient
+from tests.client.test_cap_restores import confirm_caps, lose_history, print_quotas
+from tests.client.test_caps import CAPPED, Chain, IdlePlanner, replace_state
 
 WEEK_S = 7 * DAY_S
 
@@ -148,6 +153,86 @@ def test_added_redemption_budget_of_a_returning_offer_is_used_once(
     assert 92 <= chain.print_count <= 104
 
 
+@pytest.mark.parametrize("create_planner", [IdlePlanner, lambda: FixedPlanner(decision_count=1_000)])
+def test_withdrawn_checkout_returns_its_print_once(tmp_path, create_planner):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=40), create_planner=create_planner)
+    (store,) = chain.stores
+    for number in range(50):
+        assert store.client.select_offer(["apple"], checkout_id=f"c{number:024}-1").offer_id == "apple"
+        for _ in range(2):
+            store.client.withdraw_checkout(f"c{number:024}-1")
+        store.run_for(1)
+    chain.serve_all()
+    assert 39 <= chain.print_count <= 40
+
+
+def test_withdrawn_checkout_from_before_the_cap_returns_no_print(tmp_path):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=None))
+    chain.stores[0].client.select_offer(["apple"], checkout_id=f"c{0:024}-1")
+    chain.change_offer(print_cap=8)
+    chain.synchronize_stores()
+    chain.stores[0].client.withdraw_checkout(f"c{0:024}-1")
+    chain.serve_all()
+    assert chain.print_count == 8
+
+
+@pytest.mark.parametrize(
+    "is_offline",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a reboot")
+        ),
+    ],
+)
+def test_snapshot_of_the_machine_does_not_print_its_quota_again(tmp_path, is_offline):
+    chain = Chain(tmp_path, client_class=SnapshotClient)
+    (store,) = chain.stores
+    backup = shutil.copytree(store.directory, tmp_path / "backup")
+    chain.serve_all()
+    chain.synchronize_stores()
+    store.link.is_down = is_offline
+    replace_state(store, backup)
+    chain.serve_all()
+    assert chain.print_count == 194
+
+
+def test_quotas_of_a_lost_round_are_not_granted_again_by_a_wrong_confirmation(tmp_path):
+    chain, _ = lose_history(tmp_path, "raise")
+    confirm_caps(chain, new_offer_ids=("apple",))
+    chain.change_offer()
+    assert print_quotas(chain) == 30
+    chain.change_offer(print_cap=33)
+    assert print_quotas(chain) == 33
+
+
+@pytest.mark.parametrize("name", ["new_offer_ids", "repeated_offer_ids"])
+def test_unused_quota_of_a_lost_offer_shrinks_to_the_cap_with_which_it_is_added_again(tmp_path, name):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=None))
+    backup = chain.coordinator.create_backup()
+    chain.change_offer(print_cap=40)
+    chain.synchronize_stores()
+    chain.coordinator.restore_backup(backup)
+    chain.coordinator.apply_change(ResumeGrants(chain.coordinator.machine.state.version.epoch, forfeits_caps=True))
+    chain.change_offer(print_cap=20)
+    confirm_caps(chain, **{name: ("apple",)})
+    assert print_quotas(chain) == 20
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the absent store knows of the round")
+def test_old_disk_of_a_single_replica_does_not_grant_again_what_an_absent_store_holds(tmp_path):
+    chain = Chain(tmp_path, replace(CAPPED, is_paused=True), store_count=2)
+    old_disk = chain.coordinator.create_backup()
+    chain.change_offer(is_paused=False, store_ids=("store-1",))
+    chain.stores[0].skip_time(100)
+    chain.stores[0].link.is_down = True
+    chain.coordinator.machine = CoordinatorMachine(decode_state(old_disk))
+    chain.change_offer(store_ids=("store-2",))
+    chain.synchronize_stores()
+    chain.serve_all()
+    assert chain.print_count <= 200
+
+
 def serve_days(chain, day_count):
     """Return the prints of each day."""
     counts = []
@@ -207,4 +292,4 @@ def test_renewal_writes_only_the_leases_of_the_listed_offers():
     balances.accept_view(Catalogue(offers[:10]), None, 1, 0.0)
     run_step(balances, saved, step)
     run_step(balances, unsaved := Records(), Step(10, 1.0, 1.0))
-    assert unsaved.change_count == 1 and len(unsaved.decode_section(Section.LEASES, bytes)) == 400
+    assert unsaved.change_count == 1 and len(unsaved.decode_section(Section.LEASES, tuple[int, bytes])[1]) == 400

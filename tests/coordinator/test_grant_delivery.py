@@ -11,12 +11,15 @@ from fedbandit.coordinator.caps import transitions
 from fedbandit.coordinator.caps.records import TRANCHE_ROW, Round, pack_indexes
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.serving import store_api
 from fedbandit.coordinator.state import archiving
 from fedbandit.coordinator.state.commands import ReportSettings
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
-from fedbandit.protocol.quotas import QuotaCursor
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import ViewRequest
+from fedbandit.protocol.quotas import QuotaCursor, ReportedHolder
 from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import BUDGET, START_S
@@ -206,6 +209,16 @@ def test_store_that_was_offline_through_a_restore_gets_its_earlier_rounds_once(r
     assert chain.download_quota("b", holder_id=b"holder-2") == (0, 0)
     assert chain.download_quota("c", cursor=QuotaCursor(1, 0)) == (300, 0)
     assert chain.download_quota("c", cursor=QuotaCursor(2, 0)) == (0, 0)
+
+
+def test_claim_is_logged_in_the_shape_of_release_0_4_until_the_upgrade_is_finalized():
+    chain, known = Chain(), Chain().build_known()
+    known = replace(known, quota_holder=ReportedHolder(b"holder-1", generation=7))
+    request = store_api.parse_view_request(hash_token("a"), encode_message(ViewRequest("a", known)))
+    released = [60, "a", hash_token("a"), [b"holder-1", 0, False], [0, 0]]
+    for version, expected in ((6, [63, *released[1:], 7]), (5, released)):
+        chain.state.cluster_version = version
+        assert decode_message(encode_message(store_api.add_generation(chain.state, request).command), list) == expected
 
 
 def list_times_ms(value, path="state"):

@@ -37,6 +37,7 @@ from fedbandit.coordinator.serving.held_downloads import HoldReporter, issue_tic
 from fedbandit.coordinator.serving.round_budget import RoundBudget
 from fedbandit.coordinator.serving.store_api import (
     StoreRequest,
+    add_generation,
     answer_request,
     check_request,
 )
@@ -177,6 +178,7 @@ class Coordinator:
             self._hold_reporter.add_query(request, respond)
             return
         assert type(request) is StoreRequest
+        request = add_generation(self._machine.state, request)
         # A command could hide the rollback that the witness shows, so it waits for a quorum read.
         is_write = type(check_request(self._machine.state, request)) is Account and not self._find_rollback(request)
         callback = functools.partial(self._finish_request, request, respond)

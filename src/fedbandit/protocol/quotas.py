@@ -30,7 +30,14 @@ class QuotaHolder(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether the rate covers a whole day."""
 
 
-class QuotaGrant(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
+class ReportedHolder(QuotaHolder, frozen=True):
+    """What a store sends. The log of release 0.4.0 has no room for the added field."""
+
+    generation: Count = 0
+    """Rises with a process's first checkouts under a lease, and then hourly. A machine's snapshot has a lower one."""
+
+
+class QuotaGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What the rounds after the request's cursor add to the holder's quotas. The lists have one item per tranche."""
 
     cursor: QuotaCursor
@@ -43,6 +50,8 @@ class QuotaGrant(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_de
     """The prints that the chain has granted with that tranche, or 0 if unknown. Empty before cluster version 6."""
     start_totals: list[Count] = []
     """The same before that tranche. Empty unless a restore can have lost grants."""
+    generation: Count = 0
+    """The highest that the holder has reported, if that is above the request's. The grant has no tranche then."""
 
     def __post_init__(self) -> None:
         columns = self.offer_numbers, self.print_counts, self.redemption_counts, self.granted_percents

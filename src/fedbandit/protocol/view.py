@@ -16,7 +16,7 @@ import msgspec
 
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.limits import MAX_OFFER_COUNT, MAX_REPLY_BYTES, Count, Seconds, Tag
-from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant, QuotaHolder
+from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant, ReportedHolder
 from fedbandit.protocol.store_profile import StoreProfile
 
 CHECKSUM_MODULUS = 2**61 - 1
@@ -159,7 +159,7 @@ class KnownSections(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """None if it takes no profile."""
     quota_cursor: QuotaCursor | None = None
     """None until the store has seen a capped offer or `View.has_claims`."""
-    quota_holder: QuotaHolder | None = None
+    quota_holder: ReportedHolder | None = None
     """Only in a download that fetches quotas or reports a new rate, so that all other requests stay alike."""
 
 

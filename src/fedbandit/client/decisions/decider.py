@@ -216,6 +216,7 @@ class Decider:
             self._events.append(DecisionEvent(now_s, decision.decision_id, offer_id, checkout_id, level, 0.0, counts))
             if checkout_id is not None:
                 self._last_checkouts.add_checkout(checkout_id, [decision], self._open.find_day(now_s))
+                self.quotas.record_checkout([decision])
             if self._is_closed:  # By a signal handler, whose snapshot may lack the decision.
                 raise ClosedError
             return decision
@@ -247,6 +248,7 @@ class Decider:
             self._events.extend(events)
             if checkout_id is not None:
                 self._last_checkouts.add_checkout(checkout_id, decisions, self._open.find_day(now_s))
+                self.quotas.record_checkout(decisions)
             if self._is_closed:
                 raise ClosedError
             return decisions
@@ -597,7 +599,10 @@ class Decider:
         for decision_id in decision_ids:
             if decision_id in self._shared.awaiting_indexes:
                 self._shared.withdraw_decision(decision_id)
-            if self._open.withdraw_decision(decision_id, day) and self._decision_log is not None:
+            if not self._open.withdraw_decision(decision_id, day):
+                continue
+            self.quotas.refund_print(decision_id)
+            if self._decision_log is not None:
                 self._decision_log.add_withdrawal(now_s + self._open.campaign_offset_s, decision_id)
         if decision_ids:
             self._events.append(WithdrawalEvent(now_s, checkout_id, self._open.totals.take_new_counts()))

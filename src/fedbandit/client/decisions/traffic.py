@@ -6,7 +6,7 @@ import msgspec
 
 from fedbandit.learning.constants import MIN_UNSPENT_SHARE
 from fedbandit.protocol.clock import DAY_S
-from fedbandit.protocol.quotas import QuotaHolder, classify_rate
+from fedbandit.protocol.quotas import ReportedHolder, classify_rate
 
 MIN_OBSERVED_S = 1.0
 RATE_STEPS_PER_DOUBLING = 2
@@ -49,12 +49,12 @@ class Traffic(msgspec.Struct, array_like=True):
         has_enough_checkouts = self.recent_count >= MIN_RECENT_CHECKOUT_COUNT
         return has_enough_checkouts and self.recent_unspent_count < MIN_UNSPENT_SHARE * self.recent_count
 
-    def describe_holder(self, holder_id: bytes) -> QuotaHolder:
+    def describe_holder(self, holder_id: bytes, generation: int = 0) -> ReportedHolder:
         if self.updated_count < MIN_REPORTED_CHECKOUT_COUNT:
-            return QuotaHolder(holder_id)
+            return ReportedHolder(holder_id, generation=generation)
         is_settled = self.weighted_duration_s >= SETTLED_DURATION_S
         rate = DAY_S * self.weekly_count / max(self.weekly_duration_s, MIN_OBSERVED_S)
-        return QuotaHolder(holder_id, classify_rate(rate), is_settled)
+        return ReportedHolder(holder_id, classify_rate(rate), is_settled, generation)
 
     def update_rate(self, now_s: float) -> None:
         """Advance the exponentially weighted rates, with time constants of one day and of `QUOTA_RATE_MEMORY_S`.

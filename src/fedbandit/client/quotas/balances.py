@@ -14,13 +14,14 @@ Invariants:
 import logging
 import math
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedbandit.client.quotas.quota_table import ROW, QuotaRecord, QuotaTable, RedemptionCounter, list_counts
+from fedbandit.client.results import Decision
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.learning.arrays import IntArray
 from fedbandit.learning.store import pacing
@@ -39,6 +40,8 @@ IDLE_DURATION_REAL_S = 300.0
 """A lease that is not due by then shrinks to one print, because many stores switch their machines off at night."""
 REQUEST_CHECKOUT_COUNT = 100
 """A lease of one print is the shared one for so many checkouts after a plan has named its offer."""
+GENERATION_REAL_S = 3_600.0
+MAX_REFUNDABLE_COUNT = 10_000
 BURST_LEASE_COUNT = 8
 """A burst is enough checkouts between two renewals to use up so many leases."""
 
@@ -61,6 +64,7 @@ class QuotaBalances(QuotaTable):
 
     Attributes:
         holder_id: None until a durable record has it.
+        generation: That of the last durable record. See `ReportedHolder`.
         shared_limits: For each capped offer, how many more shared decisions the planner may make.
         may_unblock_many: Public. It follows a start, a grant, an offer's start, the end of a reserve, or a burst. The
             owner clears it.
@@ -79,7 +83,9 @@ class QuotaBalances(QuotaTable):
         record = saved.decode_section(Section.QUOTAS, QuotaRecord)
         super().__init__(record, count_redemptions)
         rows = self._rows
-        if (leases := saved.decode_section(Section.LEASES, bytes)) is not None:
+        self.generation, leases = saved.decode_section(Section.LEASES, tuple[int, bytes]) or (1, None)
+        self._new_generation, self._generation_end_s = self.generation, -math.inf
+        if leases is not None:
             rows[_LEASE_NAMES][rows["is_listed"]] = np.frombuffer(leases, _LEASE_ROW)
         rows["durable_shared_limit"] = rows["step_shared_count"] = rows["shared_limit"]
         rows["step_planned_count"] = rows["planned_count"]
@@ -132,6 +138,23 @@ class QuotaBalances(QuotaTable):
         """The planned decision was not printed. Only private decisions may know that, so they get its print."""
         if self.capped_offers[offer_id].print_cap is not None:
             self._private_left[offer_id] += 1
+
+    def record_checkout(self, decisions: Iterable[Decision]) -> None:
+        """Call it for the decisions that a terminal can withdraw."""
+        for each in decisions:
+            if (offer := self.capped_offers.get(each.offer_id or "")) is not None and offer.print_cap is not None:
+                self._refundable_ids[each.decision_id] = offer.offer_id
+                if len(self._refundable_ids) > MAX_REFUNDABLE_COUNT:
+                    self._refundable_ids.popitem(last=False)
+
+    def refund_print(self, decision_id: str) -> str | None:
+        """The decision was not printed. Return its offer's ID if the private lease gets the print back.
+
+        That needs a decision of this process, because the last record can include the refund of an earlier one.
+        """
+        if (offer_id := self._refundable_ids.pop(decision_id, None)) is not None:
+            self._private_left[offer_id] += 1
+        return offer_id
 
     def set_catalogue(self, catalogue: Catalogue) -> None:
         super().set_catalogue(catalogue)
@@ -222,7 +245,10 @@ class QuotaBalances(QuotaTable):
         if self._has_changes:
             columns = self._offer_ids, pending.tobytes(), self._epoch, self._unlisted_tranches
             unsaved.put_section(Section.QUOTAS, QuotaRecord(self._new_holder_id, self.cursor, *columns))
-        unsaved.put_section(Section.LEASES, pending[pending["is_listed"]][_LEASE_NAMES].astype(_LEASE_ROW).tobytes())
+        if checkout_count and (is_active & (quotas > 0)).any() and step.real_s >= self._generation_end_s:
+            self._new_generation, self._generation_end_s = self.generation + 1, step.real_s + GENERATION_REAL_S
+        leases = pending[pending["is_listed"]][_LEASE_NAMES].astype(_LEASE_ROW).tobytes()
+        unsaved.put_section(Section.LEASES, (self._new_generation, leases))
         has_other_offers = not self._unchanged_s[0] <= campaign_s < self._unchanged_s[1]
         self.may_unblock_many |= self._has_changes or has_other_offers or bool((rows["reserve"] < old_reserves).any())
         is_leased = is_active & (quotas > 0)
@@ -239,7 +265,8 @@ class QuotaBalances(QuotaTable):
         if pending is not None:
             self._set_private_limits(pending["private_limit"])
             self._rows["durable_shared_limit"], self._is_activation_due = pending["shared_limit"], True
-            self.holder_id, checkout_count = self._new_holder_id, self._step.checkout_count
+            self.holder_id, self.generation = self._new_holder_id, self._new_generation
+            checkout_count = self._step.checkout_count
             self.may_unblock_many |= checkout_count > self._burst_checkout_count
             self._burst_checkout_count = checkout_count + BURST_LEASE_COUNT * self._min_lease_size
         return pending is not None

@@ -7,6 +7,7 @@ Invariants:
 """
 
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -165,6 +166,8 @@ class QuotaTable:
     def _load_record(self, record: QuotaRecord) -> None:
         self.cursor, self._epoch, self._unlisted_tranches = record.cursor, record.epoch, record.unlisted_tranches
         self._offer_ids, self._rows = record.offer_ids, np.frombuffer(record.rows, ROW).copy()
+        self._refundable_ids: OrderedDict[str | None, str] = OrderedDict()
+        """By decision ID, the offer from whose present row it was taken."""
         self._private_left = dict.fromkeys(self._offer_ids, 0)
         self._shared_left = self._private_left.copy()
         self._planned_counts = dict(zip(self._offer_ids, self._rows["planned_count"].tolist(), strict=True))
@@ -241,6 +244,7 @@ class QuotaTable:
 
     def _keep_rows(self, is_kept: BoolArray) -> None:
         self._rows = self._rows[is_kept]
+        self._refundable_ids.clear()
         self._offer_ids = [each for each, keeps in zip(self._offer_ids, is_kept.tolist(), strict=True) if keeps]
         self._private_left, self._shared_left, self._planned_counts = (
             {offer_id: counts[offer_id] for offer_id in self._offer_ids}

@@ -3,7 +3,7 @@
 Invariant: the learner never selects an offer whose private lease is used up.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import AbstractContextManager
 
 from msgspec.structs import replace
@@ -11,11 +11,12 @@ from msgspec.structs import replace
 from fedbandit.client.decisions.traffic import Traffic
 from fedbandit.client.offers.views import DecodedView
 from fedbandit.client.quotas.balances import QuotaBalances, Step
+from fedbandit.client.results import Decision
 from fedbandit.client.storage.records import Records
 from fedbandit.client.timeline import Timeline
 from fedbandit.learning.store.learner import StoreLearner
 from fedbandit.protocol.catalogue import Catalogue
-from fedbandit.protocol.quotas import QuotaHolder
+from fedbandit.protocol.quotas import ReportedHolder
 from fedbandit.protocol.view import KnownSections, View
 
 
@@ -42,8 +43,8 @@ class StoreQuotas:
         self._blocked_ids: set[str] = set()
         self._is_learner_outdated = self._are_shared_limits_outdated = False
         self._catalogue: Catalogue | None = None
-        self._sent_holder: QuotaHolder | None = None
-        self._reported_holder: QuotaHolder | None = None
+        self._sent_holder: ReportedHolder | None = None
+        self._reported_holder: ReportedHolder | None = None
         self.is_closing = False
 
     @property
@@ -76,9 +77,15 @@ class StoreQuotas:
 
     def transfer_shared_print(self, offer_id: str) -> None:
         self._balances.transfer_shared_print(offer_id)
-        if offer_id in self._blocked_ids:
-            self._blocked_ids.remove(offer_id)
-            self._learner.set_blocked(offer_id, False)
+        self._unblock_offer(offer_id)
+
+    def record_checkout(self, decisions: Iterable[Decision]) -> None:
+        self._balances.record_checkout(decisions)
+
+    def refund_print(self, decision_id: str) -> None:
+        if (offer_id := self._balances.refund_print(decision_id)) is not None:
+            self._learner.remove_print(offer_id)
+            self._unblock_offer(offer_id)
 
     def start_step(self, now_s: float) -> None:
         """For the background thread, like all that follow. Call it at the elapsed time `now_s`, which is public."""
@@ -93,14 +100,19 @@ class StoreQuotas:
         self._sent_holder = None
         if (holder_id := self._balances.holder_id) is None:
             return known
-        if is_download and (holder := self._traffic.describe_holder(holder_id)) != self._reported_holder:
-            self._sent_holder = holder
+        if is_download:
+            holder = self._traffic.describe_holder(holder_id, self._balances.generation)
+            self._sent_holder = None if holder == self._reported_holder else holder
         return replace(known, quota_cursor=self._balances.cursor, quota_holder=self._sent_holder)
 
     def accept_view(self, catalogue: Catalogue, view: View, now_s: float) -> None:
         """`catalogue` is what the store serves of `view`."""
         self._reported_holder = None if view.lacks_quotas else self._sent_holder or self._reported_holder
-        grant = None if self._balances.holder_id is None else view.quota_grant
+        if (grant := view.quota_grant) is not None and grant.generation:
+            self._reported_holder = None  # The reply has no tranche.
+            if grant.generation > self._balances.generation:
+                self.forfeit_quotas()
+        grant = None if self._balances.holder_id is None else grant
         with self._lock:
             # A grant precedes the view with its offer, so a store claims between two capped offers too.
             if view.has_claims or (catalogue is not self._catalogue and any(each.has_cap for each in catalogue.offers)):
@@ -139,6 +151,11 @@ class StoreQuotas:
                     self._update_limits()
                 self._balances.may_unblock_many = False
         return self._balances.holder_id != previous_id
+
+    def _unblock_offer(self, offer_id: str) -> None:
+        if offer_id in self._blocked_ids:
+            self._blocked_ids.remove(offer_id)
+            self._learner.set_blocked(offer_id, False)
 
     def _describe_step(self, now_s: float) -> Step:
         clock, campaign_s = self._timeline.clock, now_s + self._timeline.campaign_offset_s

@@ -9,7 +9,7 @@ Invariants:
 """
 
 import bisect
-from typing import Any, Literal, NamedTuple, final
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -181,7 +181,9 @@ class QuotaState(msgspec.Struct):
     seen_round_counts: dict[int, int] = {}
     """By earlier epoch, the most that a store has received."""
     round_details: dict[int, RoundDetails] = {}
-    """By number. It and the next two fields are empty before log format 6."""
+    """By number. It and the next three fields are empty before log format 6."""
+    generations: dict[int, int] = {}
+    """By store index, the highest `ReportedHolder.generation` of the present holder, unless that is 0."""
     holder_ranges: dict[int, tuple[HolderRange, ...]] = {}
     """By store index, the last few."""
     earlier_states: "dict[int, QuotaState]" = {}
@@ -207,7 +209,6 @@ class QuotaState(msgspec.Struct):
         return np.frombuffer(bytes(self.reports[:store_count]).ljust(store_count, b"\0"), np.uint8)
 
 
-@final
 class ClaimQuotas(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=60):
     """Makes `holder` the store's only one, and records its checkout rate."""
 
@@ -215,6 +216,12 @@ class ClaimQuotas(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=60
     token_hash: bytes
     holder: QuotaHolder
     cursor: QuotaCursor
+
+
+class ClaimGeneration(ClaimQuotas, frozen=True, tag=63):
+    """From cluster version 6 on, it also records the holder's generation."""
+
+    generation: int
 
 
 class GrantRound(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=61):

@@ -12,6 +12,19 @@ def has_current_quotas(state: CoordinatorState, known: KnownSections) -> bool:
     return known.quota_cursor is None or known.quota_cursor >= (state.version.epoch, state.quotas.released_count)
 
 
+def report_newer_generation(state: CoordinatorState, store_index: int, known: KnownSections) -> QuotaGrant | None:
+    """Return None unless a later state of the same holder has had leases, which the request's state cannot know."""
+    if (holder := known.quota_holder) is None or known.quota_cursor is None:
+        return None
+    sources = (
+        each
+        for each in (*state.quotas.earlier_states.values(), state.quotas)
+        if each.is_holder(store_index, holder.holder_id)
+    )
+    generation = max((each.generations.get(store_index, 0) for each in sources), default=0)
+    return QuotaGrant(known.quota_cursor, generation=generation) if generation > holder.generation > 0 else None
+
+
 def build_quota_grant(state: CoordinatorState, store_index: int, known: KnownSections) -> QuotaGrant | None:
     """Return None unless the request is from the store's holder, and that lacks a round."""
     quotas, holder, cursor = state.quotas, known.quota_holder, known.quota_cursor

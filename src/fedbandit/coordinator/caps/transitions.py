@@ -10,6 +10,7 @@ from fedbandit.coordinator.caps.records import (
     MAX_LEAD_TIME_S,
     MAX_ROUND_AGE_MS,
     CapHistory,
+    ClaimGeneration,
     ClaimQuotas,
     GrantRound,
     HolderRange,
@@ -47,7 +48,7 @@ def check_claim(state: CoordinatorState, claim: ClaimQuotas) -> Account | Refusa
         return UNAUTHENTICATED
     quotas, index = state.quotas, account.index
     is_known = quotas.is_holder(index, claim.holder.holder_id) and quotas.reports[index] == encode_report(claim.holder)
-    return None if is_known else account
+    return None if is_known and _get_generation(claim) <= quotas.generations.get(index, 0) else account
 
 
 def apply_quota_command(state: CoordinatorState, command: ClaimQuotas | GrantRound | ReclaimQuotas) -> None:
@@ -180,6 +181,10 @@ def check_new_period(state: CoordinatorState, offer: Offer, listed: Offer | None
             )
 
 
+def _get_generation(claim: ClaimQuotas) -> int:
+    return claim.generation if isinstance(claim, ClaimGeneration) else 0
+
+
 def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
     if not isinstance(account := check_claim(state, claim), Account):
         return
@@ -191,12 +196,15 @@ def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
         quotas.holder_ids += bytes(added_count * HOLDER_ID_BYTES)
     id_range = slice(index * HOLDER_ID_BYTES, (index + 1) * HOLDER_ID_BYTES)
     if quotas.reports[index] and not quotas.is_holder(index, claim.holder.holder_id):
+        quotas.generations.pop(index, None)
         start_count, quotas.forfeited_counts[index] = quotas.forfeited_counts.get(index, 0), quotas.released_count
         if state.log_format_version >= 6 and start_count < quotas.released_count:
             added = HolderRange(bytes(quotas.holder_ids[id_range]), start_count, quotas.released_count)
             quotas.holder_ranges[index] = (*quotas.holder_ranges.get(index, ()), added)[-MAX_HOLDER_RANGE_COUNT:]
     quotas.holder_ids[id_range] = claim.holder.holder_id
     quotas.reports[index] = encode_report(claim.holder)
+    if (generation := _get_generation(claim)) > quotas.generations.get(index, 0):
+        quotas.generations[index] = generation
     epoch, round_count = claim.cursor
     # Only the last such epoch is kept, so that a faulty store cannot make the state grow.
     if state.recovery is not None and quotas.earlier_round_counts.get(epoch, 0) < round_count:

@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from fedbandit.coordinator.caps.records import ClaimQuotas
-from fedbandit.coordinator.caps.serving import build_quota_grant, has_current_quotas
+from fedbandit.coordinator.caps.records import ClaimGeneration, ClaimQuotas
+from fedbandit.coordinator.caps.serving import build_quota_grant, has_current_quotas, report_newer_generation
 from fedbandit.coordinator.caps.transitions import check_claim
 from fedbandit.coordinator.serving.sections import (
     EMPTY_SECTION,
@@ -37,6 +37,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.own_budget import OwnBudget
+from fedbandit.protocol.quotas import QuotaHolder
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, compute_profile_tag
 from fedbandit.protocol.view import (
@@ -91,7 +92,8 @@ class StoreRequest(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1
 
 def parse_view_request(token_hash: bytes, body: bytes) -> StoreRequest:
     request = decode_message(body, messages.ViewRequest)
-    holder, cursor = request.known.quota_holder, request.known.quota_cursor
+    reported, cursor = request.known.quota_holder, request.known.quota_cursor
+    holder = None if reported is None else QuotaHolder(reported.holder_id, reported.rate_class, reported.is_settled)
     return StoreRequest(
         request.store_id,
         token_hash,
@@ -202,6 +204,16 @@ PARSERS: dict[str, RequestParser] = {
 PARSERS |= {path.replace(messages.PATH_PREFIX, messages.PREVIOUS_PATH_PREFIX): each for path, each in PARSERS.items()}
 
 
+def add_generation(state: CoordinatorState, request: StoreRequest) -> StoreRequest:
+    """Add it to a claim, once every replica can read it in the log."""
+    if type(claim := request.command) is not ClaimQuotas or state.cluster_version < 6:
+        return request
+    assert request.known is not None and request.known.quota_holder is not None
+    generation = request.known.quota_holder.generation
+    command = ClaimGeneration(claim.store_id, claim.token_hash, claim.holder, claim.cursor, generation)
+    return msgspec.structs.replace(request, command=command)
+
+
 def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult | None:
     """Check the request's command, as in `uploads`. Return None for a download or a resend that gets a reply."""
     command = request.command
@@ -209,7 +221,7 @@ def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult
         return check_reserve(state, command)
     if type(command) is Merge:
         return check_merge(state, command)
-    if type(command) is ClaimQuotas and not request.has_waited:  # A wiped store's earlier state can have sent it.
+    if isinstance(command, ClaimQuotas) and not request.has_waited:  # A wiped store's earlier state can have sent it.
         return check_claim(state, command)
     if isinstance(command, Resend):
         results = check_resend(state, command)
@@ -342,9 +354,13 @@ def build_view(state: CoordinatorState, account: Account, request: StoreRequest,
     witness = build_witness(state, account, witness_key)
     omits_urls = known.urls_tag in (None, urls_tag) or (must_be_small and len(urls) > MAX_HELD_RECALL_BYTES)
     view = _assemble_view(state, sections, checksum, witness, None if omits_urls else urls, profile)
-    if has_current_quotas(state, known) or sections.lacks_catalogue or sections.lacks_estimates:
+    if sections.lacks_catalogue or sections.lacks_estimates:
         return view
-    takes_grant = type(request.command) is ClaimQuotas and not must_be_small
+    if (grant := report_newer_generation(state, account.index, known)) is not None:
+        return msgspec.structs.replace(view, quota_grant=grant)
+    if has_current_quotas(state, known):
+        return view
+    takes_grant = isinstance(request.command, ClaimQuotas) and not must_be_small
     grant = build_quota_grant(state, account.index, known) if takes_grant else None
     return msgspec.structs.replace(view, quota_grant=grant, lacks_quotas=grant is None)
 

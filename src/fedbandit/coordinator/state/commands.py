@@ -9,7 +9,7 @@ from typing import final
 import msgspec
 
 from fedbandit.coordinator.audit.trail import Interface
-from fedbandit.coordinator.caps.records import ClaimQuotas, GrantRound, ReclaimQuotas
+from fedbandit.coordinator.caps.records import ClaimGeneration, ClaimQuotas, GrantRound, ReclaimQuotas
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
 from fedbandit.coordinator.restore.settings import ContactTimes, Settings
 from fedbandit.coordinator.results.records import ResultsUpdate
@@ -405,6 +405,7 @@ Command = (
     | StartSession
     | EndSession
     | ClaimQuotas
+    | ClaimGeneration
     | GrantRound
     | ReclaimQuotas
 )

@@ -220,6 +220,18 @@ class StoreLearner:
             self._print_counts[offer_id] -= 1
         self.add_decision(offer_id, level)
 
+    def remove_print(self, offer_id: str) -> None:
+        """Its quota has got a print back."""
+        if offer_id in self._print_counts:
+            self._print_counts[offer_id] -= 1
+            self._remove_paced_print(offer_id)
+
+    def _remove_paced_print(self, offer_id: str) -> None:
+        if self._job is not None:
+            self._job.calls.append(partial(self._remove_paced_print, offer_id))
+        if self._paced is not None and (column := self.ranking.columns.get(offer_id)) is not None:
+            self._paced.add_print(column, -1)
+
     def remove_decision(self, offer_id: str, decision_s: float, level: int = NO_MATCH_LEVEL) -> None:
         """Forget a decision that was never served. Its checkout still counts."""
         if self._job is not None:

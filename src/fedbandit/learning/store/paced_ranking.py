@@ -74,10 +74,10 @@ class PacedRanking(MatchedRanking):
         self._blocked_columns = {column for column in columns if offer_ids[column] in blocked_ids}
         self._capped_columns, self._next_position, self._now_s = columns, 0, now_s
 
-    def add_print(self, column: int) -> None:
+    def add_print(self, column: int, count: int = 1) -> None:
         """Call it after `add_decision` or `add_exposure`."""
         if column in self._capped:
-            self._print_counts[column] += 1
+            self._print_counts[column] += count
             self._update_pace(column)
 
     def add_redemption(self, column: int) -> None:
