@@ -148,6 +148,34 @@ def test_viewer_token_still_works_as_a_basic_password(chain):
     assert client.send("GET", "/dashboard", headers={"Authorization": f"Basic {password}"}).status == 200
 
 
+def test_only_the_overview_and_scripts_get_a_basic_challenge(chain):
+    def is_challenged(path, **headers):
+        page = FormClient(chain).send("GET", path, headers={name.replace("_", "-"): headers[name] for name in headers})
+        assert page.status == 401 or page.headers["location"].startswith(paths.SIGN_IN)
+        return page.status == 401
+
+    proxy_credentials = f"Basic {base64.b64encode(b'office:proxy').decode()}"
+    for path in ("/", paths.TREND, paths.OFFERS, schema.DASHBOARD_STORES_PATH):
+        assert not is_challenged(path) and not is_challenged(path, authorization=proxy_credentials)
+    for path in (schema.DASHBOARD_PATH, schema.DASHBOARD_GAINS_EXPORT_PATH):
+        assert is_challenged(path) and not is_challenged(path, sec_fetch_site="cross-site")
+    assert is_challenged(f"{schema.DASHBOARD_PATH}?segment=city", sec_fetch_site="none")
+
+
+def test_repeated_sign_in_keeps_its_session_but_starts_none_after_a_sign_out(chain):
+    def send_sign_in():
+        return client.post(paths.SIGN_IN, fields, {"Sec-Fetch-Site": "same-origin"}).status
+
+    client = FormClient(chain)
+    fields = {"csrf_token": client.get_csrf_token(), "name": "editor", "token": chain.tokens["editor"]}
+    assert [send_sign_in(), send_sign_in(), client.get(paths.OFFERS).status] == [303, 303, 200]
+    position, change = chain.admin.get_position(), {"pause": "apple", "base_epoch": 0, "base_number": 0, "nonce": "a"}
+    page = client.post(paths.OFFER_STATE, change | {"csrf_token": "outdated"}, {"Sec-Fetch-Site": "same-origin"})
+    assert page.status == 403 and "Submit again" in page.text and chain.admin.get_position() == position
+    client.post(paths.SIGN_OUT, {})
+    assert [send_sign_in(), client.get(paths.OFFERS).status] == [403, 303]
+
+
 def test_command_line_of_a_user_needs_only_that_file(chain, tmp_path):
     config_paths = {role: shutil.copy(chain.directory / "users" / f"{role}.toml", tmp_path) for role in ROLES}
 

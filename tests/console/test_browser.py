@@ -277,7 +277,7 @@ def test_campaign_and_user_forms_survive_a_leader_change_and_a_lost_quorum(chain
         eda.fill_fields(end="2092-01-31")
         for window, label in ((eda, "Save"), (ada, "Add the user")):
             window.activate_control(label)
-            assert "nothing was changed, because this replica has no quorum" in window.read_text("#error")
+            assert "no quorum, so this submission was not taken" in window.read_text("#error")
         chain.cluster.start_replica(leader)
         chain.cluster.start_replica(eve.replica_index)
         chain.cluster.wait_until_ready()
@@ -321,7 +321,7 @@ def test_edits_survive_a_conflict_a_leader_change_and_a_lost_quorum(chain, windo
     wait_until(lambda: eda.open_page(paths.OFFERS) or "no quorum" in eda.read_text("#quorum"))
     assert "Green apple" in eda.read_text("#catalogue")
     eda.activate_control("Pause apple")
-    assert "nothing was changed, because this replica has no quorum" in eda.read_text("#error")
+    assert "no quorum, so this submission was not taken" in eda.read_text("#error")
     chain.cluster.start_replica(leader)
     chain.cluster.start_replica(eve.replica_index)
     chain.cluster.wait_until_ready()

@@ -108,6 +108,28 @@ def test_invalid_edit_is_refused_and_stays_in_the_form(chain, edits, expected):
     assert chain.admin.get_position() == position
 
 
+@pytest.mark.parametrize("name", ["tags", "segments", "store_ids"])
+def test_unknown_name_marks_its_field_and_names_its_line(chain, name):
+    page = chain.client.post(
+        paths.OFFER, open_offer(chain) | {"offer_id": "it's", "name": "N", "value": "1", name: "x"}
+    )
+    assert re.findall(r'name="(\w+)"[^>]* aria-invalid', page.text) == [name]
+    flyer = f"offer_id,name,value,{name}\nnew,New,1,\nnewer,Newer,1,x\n"
+    expected = f".csv, line 3: offer_id 'newer': {name}: "
+    assert expected in html.unescape(upload_flyer(chain, flyer.encode()).text)
+    assert expected in chain.run_command("offers", "import", chain.write_file("unknown.csv", flyer), exit_code=1)
+
+
+def test_warnings_of_a_link_are_shown_only_to_the_browser_that_made_the_change(chain):
+    chain.admin.submit_change(UpsertOffers((Offer("expired", end_s=1e9, is_paused=True),)), is_confirmed=True)
+    fields = read_form(chain.client.get(paths.OFFERS), paths.OFFER_STATE) | {"resume": "expired"}
+    location = chain.client.post(paths.OFFER_STATE, fields).headers["location"]
+    other = FormClient(chain).start_session("vera", create_user(chain, "vera", "viewer"))
+    assert "because they have ended" in chain.client.get(location).text
+    for page in (other.get(location), chain.client.get(location.replace("warnings=", "warnings=%C3%A9"))):
+        assert "The change is applied" in page.text and 'warning"' not in page.text
+
+
 def test_outdated_page_can_pause_an_edited_offer_but_cannot_undo_a_pause(chain):
     def open_list():
         return read_form(chain.client.get(paths.OFFERS), paths.OFFER_STATE)

@@ -131,8 +131,8 @@ def test_outdated_page_does_not_remove_a_user_who_was_added_again(chain):
         ("ada", "viewer", "exists"),
         ("ADA", "viewer", "only in case"),
         ("(admin token)", "viewer", "must be printable"),
-        (" ", "viewer", "$.name"),
-        ("x" * 65, "viewer", "$.name"),
+        (" ", "viewer", "enter a name of 1 to 64 characters"),
+        ("x" * 65, "viewer", "enter a name of 1 to 64 characters"),
         ("x", "root", "$.role"),
     ],
 )

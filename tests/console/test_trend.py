@@ -1,7 +1,12 @@
 """The page of results over time shows the values of the daily exports."""
 
+import asyncio
+import re
+
 import pytest
 
+from fedbandit.coordinator.admin.dashboard import describe_campaign
+from fedbandit.coordinator.admin.formatting import format_day
 from fedbandit.coordinator.admin.interval_chart import Step, build_interval_chart
 from fedbandit.coordinator.admin.offer_reports import iterate_estimates, iterate_gains
 from fedbandit.coordinator.admin.rankings import capture_source
@@ -11,7 +16,7 @@ from fedbandit.coordinator.console.rendering import render_page
 from fedbandit.coordinator.console.trend_page import TrendQuery, describe_trend
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.protocol.catalogue import Offer
-from tests.coordinator.test_results import Chain, collect_records
+from tests.coordinator.test_results import Chain, collect_records, get_day_start_s
 
 MARKUP = "<b>Grüner TEE</b>"
 
@@ -60,6 +65,30 @@ def test_offers_have_a_search_and_pages(chain, monkeypatch):
 def test_page_escapes_names(chain, query, expected):
     page = render_page("trend.html", segment_names=["city"], **describe_page(chain, **query)).body.decode()
     assert expected in page and MARKUP not in page
+
+
+@pytest.fixture(scope="module")
+def two_campaigns():
+    """Days 2 to 4 have no campaign."""
+    chain = Chain(2)
+    for _ in range(2):
+        chain.run_day()
+    chain.wait_days(3)
+    chain.apply_change(changes.SetCampaign(get_day_start_s(5), get_day_start_s(7), True))
+    for _ in range(2):
+        chain.run_day()
+    return chain
+
+
+def test_days_of_an_earlier_campaign_are_found_from_the_first_page(two_campaigns):
+    first_page, day = describe_page(two_campaigns), format_day(get_day_start_s(0))
+    (gain,) = describe_page(two_campaigns, **first_page["parameters"], first_day=day, last_day=day)["gains"]
+    assert {each.campaign for each in first_page["gains"]} == {gain.campaign + 1}
+
+
+def test_overview_chart_has_no_line_between_campaigns(two_campaigns):
+    chart = asyncio.run(describe_campaign(two_campaigns.state, ResultsQuery(start_s=0.0)))["chart"]
+    assert {tuple(re.findall(r"M([\d.]+)", path)) for _, path in chart.lines} == {("0.0", "71.4")}
 
 
 def test_chart_leaves_gaps_and_cuts_off_a_wide_interval():

@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, tzinfo
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -175,13 +175,25 @@ def _normalize_segment(segment: str) -> str:
 
 def read_offers(path: Path, options: CsvOptions, listed: Collection[Offer] | None = None) -> list[Offer]:
     """An offer in `listed` keeps the fields whose columns the file lacks, so only `offer_id` is then required."""
-    return read_offer_updates(path, options, listed)[0]
+    return read_offer_updates(path, options, listed).offers
 
 
-def read_offer_updates(
-    path: InputFile, options: CsvOptions, listed: Collection[Offer] | None
-) -> tuple[list[Offer], tuple[str, ...]]:
-    """Return the result of `read_offers`, and the fields of `Offer` that the file has no column for."""
+class OfferUpdates(NamedTuple):
+    offers: list[Offer]
+    copied_fields: tuple[str, ...]
+    """The fields of `Offer` that the file has no column for."""
+    locations: dict[str, str]
+    """The file and the line of each offer, by ID."""
+
+
+def locate_offer_error(message: str, locations: Mapping[str, str]) -> str:
+    """Put the line before an error of the coordinator that starts with one of the file's offers."""
+    matches = (text for offer_id, text in locations.items() if message.startswith(f"offer_id {offer_id!r}"))
+    return ": ".join([*matches, message])
+
+
+def read_offer_updates(path: InputFile, options: CsvOptions, listed: Collection[Offer] | None) -> OfferUpdates:
+    """Like `read_offers`."""
     table = _read_flyer(path, _OFFER_COLUMNS if listed is None else _UPDATE_COLUMNS, options)
     if table.titles.get("segments") == "segment" and _RANKING_TITLES.intersection(table.ignored_columns):
         raise InputError(
@@ -189,7 +201,10 @@ def read_offer_updates(
             "or rename it to segments to serve the offers only there"
         )
     parser = _OfferParser(table.rows, options, listed or ())
-    return table.parse_rows(parser.parse_offer, options.max_error_count), parser.list_absent_fields(table.titles)
+    offers = table.parse_rows(parser.parse_offer, options.max_error_count)
+    pairs = zip(offers, table.rows, strict=True)
+    locations = {offer.offer_id: locate_row(table.path, row.line_number) for offer, row in pairs}
+    return OfferUpdates(offers, parser.list_absent_fields(table.titles), locations)
 
 
 def _read_flyer(path: InputFile, columns: Sequence[Column], options: CsvOptions) -> Table:

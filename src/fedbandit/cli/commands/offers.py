@@ -30,9 +30,11 @@ from fedbandit.coordinator.operator_changes.offer_import import describe_offer, 
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.limits import MATCH_LEVEL_COUNT, MAX_LEVEL_LIFT, MIN_LEVEL_LIFT
+from fedbandit.protocol.refusals import RefusedError
 from fedbandit.spreadsheets.readers import (
     CsvOptions,
     index_offers,
+    locate_offer_error,
     parse_offer_cells,
     parse_period,
     read_offer_updates,
@@ -99,9 +101,18 @@ def import_offers(
 
     A column that the file lacks changes nothing. An empty cell removes the date or limit.
     """
-    _upsert_offers(
-        session, lambda listed: read_offer_updates(csv_path, csv_options, listed), is_dry_run, retire_missing
-    )
+    locations: dict[str, str] = {}
+
+    def build_offers(listed: Sequence[Offer]) -> tuple[list[Offer], tuple[str, ...]]:
+        updates = read_offer_updates(csv_path, csv_options, listed)
+        locations.update(updates.locations)
+        return updates.offers, updates.copied_fields
+
+    try:
+        _upsert_offers(session, build_offers, is_dry_run, retire_missing)
+    except RefusedError as error:
+        message = locate_offer_error(error.refusal.message, locations)
+        raise RefusedError(replace(error.refusal, message=message)) from error
 
 
 @command.command("add")

@@ -1,7 +1,8 @@
 """Enforces a route's permission before its handler runs.
 
 Invariants:
-- The API takes only a token. A page takes a session too, and a form only a session with its CSRF token.
+- The API takes only a token. A page takes a session too, and a form only a session with its CSRF token. With an
+  outdated token, a form that has `Sec-Fetch-Site: same-origin` is shown again, and only signing out takes effect.
 - A credential is checked after a quorum read, so a removal applies at once. Without a quorum, a page is still shown
   from the replica's last state for `MAX_CREDENTIAL_AGE_S`, and no form changes anything.
 - After a restore, no credential is checked before the replicas' copies of the settings can have revoked it.
@@ -9,16 +10,16 @@ Invariants:
 
 import asyncio
 import contextlib
-import hmac
 import time
 from collections.abc import Awaitable, Callable
 from urllib.parse import urlencode
 
 from msgspec.structs import replace
 
+from fedbandit.coordinator.admin.schema import DASHBOARD_PATH
 from fedbandit.coordinator.console import paths, sign_in
-from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie, hash_cookie
-from fedbandit.coordinator.console.forms import CSRF_FIELD, Form, parse_form
+from fedbandit.coordinator.console.cookies import get_cookie, hash_cookie
+from fedbandit.coordinator.console.forms import Form, has_csrf_token, parse_form
 from fedbandit.coordinator.console.rendering import build_redirect, describe_visit, render_page
 from fedbandit.coordinator.reporting.dispatch import RouteHandler
 from fedbandit.coordinator.restore.readiness import has_merged_copies
@@ -39,15 +40,21 @@ MAX_CREDENTIAL_AGE_S = 30.0
 
 FormHandler = Callable[[Coordinator, HttpRequest, Form], Awaitable[Response]]
 
-_NO_QUORUM = Refusal(RefusalCode.UNAVAILABLE, "nothing was changed, because this replica has no quorum")
+# A reload, a double-click or "Submit again" repeats a submission, so none of these can say that nothing was changed.
+_NO_QUORUM = Refusal(
+    RefusalCode.UNAVAILABLE,
+    "this replica has no quorum, so this submission was not taken; an earlier one of the same form may still apply; "
+    "submitted again, the change applies once",
+)
 _UNKNOWN_OUTCOME = Refusal(
     RefusalCode.UNAVAILABLE,
     "no quorum answered in time, so the change may or may not have been applied; submitted again, it applies once",
 )
 _FORGED_FORM = Refusal(
     RefusalCode.FORBIDDEN,
-    "nothing was changed, because the form is from another site or from before the last sign-in; open its page again",
+    "this submission was not taken, because it is from another site or an earlier sign-in; open its page again",
 )
+_OUTDATED_FORM = Refusal(RefusalCode.FORBIDDEN, "this submission was not taken, because it is from an earlier sign-in")
 
 
 def guard_api(handler: RouteHandler, permission: Permission, *, needs_quorum: bool = True) -> Route[Coordinator]:
@@ -86,7 +93,7 @@ def guard_page(handler: RouteHandler, permission: Permission) -> Route[Coordinat
             refusal = _get_refusal(error)
         if refusal.code is not RefusalCode.UNAUTHENTICATED:
             return _render_refusal(coordinator, request, refusal)
-        if get_cookie(request) or not (request.token_hash or permission is Permission.DASHBOARD):
+        if not _takes_basic_password(request):
             return _redirect_to_sign_in(request)
         # Scripts and wall displays send the viewer token only after this challenge.
         return render_page("error.html", BASIC_CHALLENGE, status=401, refusal=refusal, fields=None)
@@ -98,6 +105,9 @@ def guard_form(handler: FormHandler, permission: Permission) -> Route[Coordinato
     async def handle_request(coordinator: Coordinator, request: HttpRequest) -> Response:
         form, is_public = Form(), permission is Permission.PUBLIC
         try:
+            if request.body is not None and len(request.body) <= MAX_PUBLIC_FORM_BYTES:
+                with contextlib.suppress(RefusedError, ProtocolError):  # Any refusal's page can then keep the form.
+                    form = await _read_form(request)
             _check_state(coordinator)
             has_quorum = await _confirm_state(coordinator, PAGE_QUORUM_TIMEOUT_S if is_public else None)
             request, has_session = _resolve_session(coordinator, replace(request, token_hash=b""))
@@ -110,7 +120,9 @@ def guard_form(handler: FormHandler, permission: Permission) -> Route[Coordinato
                 )
             if request.body is None:
                 return Response(CONTINUE_STATUS)
-            form = await _read_form(request)
+            form = form if form.fields else await _read_form(request)
+            if not (is_public or has_csrf_token(request, form)):
+                raise RefusedError(_OUTDATED_FORM)
             if not (has_quorum or is_public):
                 raise RefusedError(_NO_QUORUM)
             return await handler(coordinator, request, form)
@@ -118,11 +130,11 @@ def guard_form(handler: FormHandler, permission: Permission) -> Route[Coordinato
             refusal = _UNKNOWN_OUTCOME
         except (RefusedError, InputError, ProtocolError) as error:
             refusal = _get_refusal(error)
+        fields = {} if form.files or is_public else form.fields
         if refusal.code is RefusalCode.UNAUTHENTICATED:
-            message = "nothing was changed, because you are not signed in any more"
-            return sign_in.render_form(request, target="", status=401, message=message)
-        is_repeatable = refusal.code.is_retryable and form.fields and not (form.files or is_public)
-        return _render_refusal(coordinator, request, refusal, form.fields if is_repeatable else None)
+            return sign_in.render_expired_session(request, fields)
+        is_repeatable = refusal.code.is_retryable or refusal is _OUTDATED_FORM
+        return _render_refusal(coordinator, request, refusal, fields if is_repeatable else None)
 
     return Route(handle_request, is_public=True, needs_quorum=False)
 
@@ -171,12 +183,21 @@ def _resolve_session(coordinator: Coordinator, request: HttpRequest) -> tuple[Ht
     return replace(request, token_hash=token_hash or request.token_hash), False
 
 
+def _takes_basic_password(request: HttpRequest) -> bool:
+    """Scripts read the exports, and wall displays open the overview. A person's link leads to the sign-in page."""
+    site = request.headers.get("sec-fetch-site")
+    if request.path == DASHBOARD_PATH:
+        return not get_cookie(request) and site not in ("cross-site", "same-site")
+    return not get_cookie(request) and site is None and request.path.startswith(f"{DASHBOARD_PATH}/export/")
+
+
 async def _read_form(request: HttpRequest) -> Form:
-    cookie = get_cookie(request)
-    if not cookie or request.headers.get("sec-fetch-site", "same-origin") not in ("same-origin", "none"):
+    """Return a form of this site. Its CSRF token can be from before the last sign-in."""
+    site = request.headers.get("sec-fetch-site")
+    if not get_cookie(request) or site not in (None, "same-origin", "none"):
         raise RefusedError(_FORGED_FORM)
     form = await asyncio.to_thread(parse_form, request)
-    if not hmac.compare_digest(form.fields.get(CSRF_FIELD, "").encode(), compute_csrf_token(cookie).encode()):
+    if site != "same-origin" and not has_csrf_token(request, form):
         raise RefusedError(_FORGED_FORM)
     return form
 

@@ -1,5 +1,6 @@
 """Lays out the recorded values of the leading offers as the dashboard's chart."""
 
+import bisect
 import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -7,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedbandit.coordinator.admin.rankings import Rankings, ReportSource
-from fedbandit.coordinator.results.records import Period
+from fedbandit.coordinator.results.records import Period, Results
 from fedbandit.coordinator.results.tables import decode_table
 
 MAX_POINT_COUNT = 32
@@ -48,7 +49,21 @@ def chart_leaders(source: ReportSource, rankings: Rankings, scope: int) -> Chart
     if not rankings.periods:
         present = rankings.compute_values(scope)
         points.append((source.time_ms, {table.offer_ids[index]: float(present[index]) for index in leaders}))
+    points = _insert_gaps(points, results)
     return build_chart(points, {table.offer_ids[index]: table.offer_names[index] for index in leaders})
+
+
+def _insert_gaps(points: Sequence[Point], results: Results) -> list[Point]:
+    """Put a point without values between two points that have a time without served offers between them."""
+    next_starts_ms = [*(each.start_ms for each in results.periods), results.until_ms or 0][1:]
+    pairs = zip(results.periods, next_starts_ms, strict=True)
+    gap_starts_ms = [period.end_ms for period, start_ms in pairs if period.end_ms < start_ms]
+    separated = list(points[:1])
+    for (previous_ms, _), point in itertools.pairwise(points):
+        if bisect.bisect_left(gap_starts_ms, previous_ms) < bisect.bisect_left(gap_starts_ms, point[0]):
+            separated.append((previous_ms, {}))
+        separated.append(point)
+    return separated
 
 
 def build_chart(points: Sequence[Point], offer_names: Mapping[str, str]) -> Chart | None:

@@ -32,12 +32,12 @@ async def get_form(coordinator: Coordinator, request: HttpRequest) -> Response:
 
 async def save_campaign(coordinator: Coordinator, request: HttpRequest, form: Form) -> Response:
     try:
-        command_id = await submit_form(
+        change = await submit_form(
             coordinator, request, form, lambda: _build_change(coordinator.state, form.fields), _CONFLICT_MESSAGE
         )
     except RejectedFormError as error:
         return _render_form(coordinator, request, form.fields, error)
-    return redirect_to_offers(command_id)
+    return redirect_to_offers(request, change)
 
 
 def _build_change(state: CoordinatorState, submitted: Mapping[str, str]) -> SetCampaign:

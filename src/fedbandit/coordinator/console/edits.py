@@ -10,6 +10,9 @@ from typing import NamedTuple
 
 MULTILINE_NAMES = ("payload",)
 
+_FIELD_TITLES = {"edited_id": "offer"} | {name: name for name in ("pause", "resume", "retire", "name", "role")}
+"""Of the fields that have no `shown_NAME`, those that name a change."""
+
 
 class Field(NamedTuple):
     name: str
@@ -33,13 +36,25 @@ def read_edits(submitted: Mapping[str, str], names: Iterable[str], *, is_new: bo
 def build_fields(texts: Mapping[str, str], submitted: Mapping[str, str], error: str) -> dict[str, Field]:
     """`error` can start with the name of the invalid field."""
     fields, edits = {}, read_edits(submitted, texts)
+    invalid_name, _, reason = error.partition(" ")
     for name, text in texts.items():
         # A browser drops the line breaks from a single-line field, which must not count as an edit.
         current = _normalize_line_breaks(text) if name in MULTILINE_NAMES else " ".join(text.splitlines())
         has_changed = _normalize_line_breaks(submitted.get(f"shown_{name}", current)) != current
-        own_error = error.removeprefix(f"{name} ") if error.startswith(f"{name} ") else ""
+        own_error = reason if invalid_name.removesuffix(":") == name else ""
         fields[name] = Field(name, current, edits.get(name, current), has_changed, name in MULTILINE_NAMES, own_error)
     return fields
+
+
+def describe_submission(submitted: Mapping[str, str]) -> list[str]:
+    """Return a line for each field that says what a form changes, for a page that submits it again."""
+    if "change" in submitted:
+        return ["the flyer of the preview"]
+    return [
+        f"{_FIELD_TITLES.get(name, name)}: {text or 'none'}"
+        for name, text in submitted.items()
+        if text != submitted.get(f"shown_{name}", "" if name in _FIELD_TITLES else text)
+    ]
 
 
 def _normalize_line_breaks(text: str) -> str:

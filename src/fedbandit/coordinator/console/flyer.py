@@ -29,6 +29,7 @@ from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.errors import InputError, ProtocolError
 from fedbandit.server.http import HttpRequest, Response
+from fedbandit.spreadsheets.readers import locate_offer_error
 
 _CONFLICT_MESSAGE = "nothing was changed, because offers have changed since the preview; upload the flyer again"
 
@@ -54,9 +55,8 @@ async def _build_preview(context: ReportContext, request: HttpRequest) -> Respon
         check_new_change(context.state, flyer.change)
         summary = plan_change(context.state, flyer.change).summary
     except InputError as error:
-        return _render_flyer(
-            context, request, form.fields, 400, errors=str(error).splitlines(), warnings=flyer.warnings
-        )
+        errors = locate_offer_error(str(error), flyer.locations).splitlines()
+        return _render_flyer(context, request, form.fields, 400, errors=errors, warnings=flyer.warnings)
     fields = build_basis_fields(position) | {"change": msgspec.json.encode(flyer.change).decode()}
     consequences = list_consequences(context.state, flyer.change)
     warnings = flyer.warnings + [each.message for each in consequences]
@@ -72,7 +72,9 @@ async def apply_flyer(coordinator: Coordinator, request: HttpRequest, form: Form
             raise ProtocolError(f"invalid form: {error}") from error
 
     try:
-        return redirect_to_offers(await submit_form(coordinator, request, form, decode_change, _CONFLICT_MESSAGE))
+        return redirect_to_offers(
+            request, await submit_form(coordinator, request, form, decode_change, _CONFLICT_MESSAGE)
+        )
     except RejectedFormError as error:
         if not error.consequences:
             raise

@@ -2,9 +2,11 @@
 
 import email.parser
 import email.policy
+import hmac
 from dataclasses import dataclass, field
 from urllib.parse import parse_qsl
 
+from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.limits import MAX_ENROLLED_STORE_COUNT
 from fedbandit.server.http import HttpRequest
@@ -32,6 +34,11 @@ def parse_form(request: HttpRequest) -> Form:
         return Form(dict(pairs))
     except (ValueError, LookupError, RecursionError) as error:
         raise ProtocolError(f"invalid form: {error}") from error
+
+
+def has_csrf_token(request: HttpRequest, form: Form) -> bool:
+    expected = compute_csrf_token(get_cookie(request))
+    return hmac.compare_digest(form.fields.get(CSRF_FIELD, "").encode(), expected.encode())
 
 
 def _parse_multipart(content_type: str, body: bytes) -> Form:

@@ -4,6 +4,7 @@ Invariant: only the fields that the user has edited are written, and only if the
 was shown.
 """
 
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -35,6 +36,8 @@ from fedbandit.spreadsheets.readers import parse_offer_update
 SHOWN_CHANGE_COUNT = 5
 
 _CONFLICT_MESSAGE = "the offer may have changed since you opened it; check its current values, and save again"
+_OFFER_PREFIX = re.compile(r"\Aoffer_id (['\"]).*?\1: ")
+"""The coordinator names the offer before the invalid field."""
 
 
 class OfferQuery(msgspec.Struct, frozen=True):
@@ -49,7 +52,12 @@ async def get_form(coordinator: Coordinator, request: HttpRequest) -> Response:
 async def save_offer(coordinator: Coordinator, request: HttpRequest, form: Form) -> Response:
     edited_id = form.fields.get("edited_id", "")
 
+    def is_retired() -> bool:
+        return bool(edited_id) and all(each.offer_id != edited_id for each in coordinator.state.catalogue.offers)
+
     def build_change() -> Change:
+        if is_retired():
+            raise InputError("the offer has been retired since you opened it; to serve it with these values, add it")
         catalogue, listed = coordinator.state.catalogue, [_find_offer(coordinator, edited_id)] if edited_id else []
         date_edits, time_zone = read_date_edits(form.fields)
         edits = read_edits(form.fields, describe_offer(Offer("")), is_new=not edited_id) | date_edits
@@ -61,9 +69,14 @@ async def save_offer(coordinator: Coordinator, request: HttpRequest, form: Form)
         return msgspec.structs.replace(change, copied_fields=copied_fields)
 
     try:
-        return redirect_to_offers(await submit_form(coordinator, request, form, build_change, _CONFLICT_MESSAGE))
+        return redirect_to_offers(
+            request, await submit_form(coordinator, request, form, build_change, _CONFLICT_MESSAGE)
+        )
     except RejectedFormError as error:
-        return await _render_form(coordinator, request, edited_id, form.fields, error)
+        if not is_retired():
+            return await _render_form(coordinator, request, edited_id, form.fields, error)
+        texts = {name: text for name, text in form.fields.items() if not name.startswith("shown_")}
+        return await _render_form(coordinator, request, "", texts | {"offer_id": edited_id}, error)
 
 
 def _find_offer(coordinator: Coordinator, offer_id: str) -> Offer:
@@ -84,7 +97,7 @@ async def _render_form(
     submitted: Mapping[str, str],
     error: RejectedFormError | None = None,
 ) -> Response:
-    state, message = coordinator.state, error.refusal.message if error else ""
+    state, message = coordinator.state, _OFFER_PREFIX.sub("", error.refusal.message) if error else ""
     position, trail = state.change_position, state.audit_trail
     offer = _find_offer(coordinator, edited_id) if edited_id else Offer("")
     entries = await select_entries(trail, AuditQuery(id=edited_id, limit=SHOWN_CHANGE_COUNT)) if edited_id else []

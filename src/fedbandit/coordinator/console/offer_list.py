@@ -10,13 +10,14 @@ from fedbandit.coordinator.admin.handlers import parse_query
 from fedbandit.coordinator.audit.reports import AuditQuery, ChangeEntry, convert_entry, select_entries
 from fedbandit.coordinator.audit.trail import AuditTrail
 from fedbandit.coordinator.caps.report import build_caps_report
+from fedbandit.coordinator.console.change_warnings import decode_warnings, list_mirror_warnings
 from fedbandit.coordinator.console.dates import list_time_zones
 from fedbandit.coordinator.console.forms import Form
 from fedbandit.coordinator.console.paging import PageNumber, select_page
 from fedbandit.coordinator.console.rendering import describe_visit, render_page
 from fedbandit.coordinator.console.store_list import measure_delivery
 from fedbandit.coordinator.console.submissions import build_basis_fields, redirect_to_offers, submit_form
-from fedbandit.coordinator.operator_changes.changes import Change, RetireOffers, UpdateOffers
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, RetireOffers, UpdateOffers
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.service import Coordinator
@@ -38,6 +39,8 @@ class OffersQuery(msgspec.Struct, frozen=True):
     page: PageNumber = 1
     applied: str = ""
     """The command ID of the change that led here."""
+    warnings: str = ""
+    """Of `encode_warnings`."""
 
 
 @register_report()
@@ -49,6 +52,7 @@ async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
         delivery = await measure_delivery(state)
     shown_entry = entry and convert_entry(entry, max_count=MAX_SHOWN_DIFFERENCE_COUNT)
     later_entries = await _list_later_entries(state.audit_trail, shown_entry) if shown_entry else []
+    mirror_warnings = list_mirror_warnings(context, ChangePosition(*entry.key)) if entry else []
     state = context.state
     catalogue, time_s = state.catalogue, state.time_ms / 1000
     return render_page(
@@ -63,6 +67,7 @@ async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
         state_names=get_args(OfferState),
         entry=shown_entry,
         later_entries=later_entries,
+        warnings=decode_warnings(request, query.applied, query.warnings) + mirror_warnings,
         difference_count=entry and entry.difference_count,
         delivery=delivery,
         basis=build_basis_fields(state.change_position),
@@ -111,5 +116,5 @@ async def change_offer_state(coordinator: Coordinator, request: HttpRequest, for
             return UpdateOffers((fields[action],), is_paused=action == "pause")
         raise ProtocolError("invalid form: expected one of the fields pause, resume and retire")
 
-    command_id = await submit_form(coordinator, request, form, build_change, _CONFLICT_MESSAGE)
-    return redirect_to_offers(command_id, form.fields.get("list_query", ""))
+    change = await submit_form(coordinator, request, form, build_change, _CONFLICT_MESSAGE)
+    return redirect_to_offers(request, change, form.fields.get("list_query", ""))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.admin import formatting, schema
 from fedbandit.coordinator.audit import reports as audit
-from fedbandit.coordinator.console import change_texts, date_fields, dates, offer_texts, paths
+from fedbandit.coordinator.console import change_texts, date_fields, dates, edits, offer_texts, paths
 from fedbandit.coordinator.console.cookies import compute_csrf_token, get_cookie, hash_cookie
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.users.access import Permission, Principal, find_principal
@@ -59,6 +59,7 @@ _ENVIRONMENT.globals.update(
     audit=audit,
     current_path="",
     dates=schema.DashboardQuery(),
+    describe_submission=edits.describe_submission,
     format_date=dates.format_date,
     formatting=formatting,
     has_own_zone=date_fields.has_own_zone,

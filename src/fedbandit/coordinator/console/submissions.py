@@ -8,12 +8,14 @@ import hashlib
 import re
 import secrets
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 from urllib.parse import parse_qsl, urlencode
 
 import msgspec
 
 from fedbandit.coordinator.admin.handlers import submit_command
 from fedbandit.coordinator.console import paths
+from fedbandit.coordinator.console.change_warnings import encode_warnings
 from fedbandit.coordinator.console.forms import CSRF_FIELD, Form
 from fedbandit.coordinator.console.rendering import build_redirect
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, Consequence, UpdateOffers, is_recall
@@ -51,6 +53,12 @@ class Basis(msgspec.Struct, frozen=True):
     nonce: str
 
 
+class AppliedChange(NamedTuple):
+    command_id: str
+    consequences: Sequence[Consequence] = ()
+    """Empty for a repeated submission."""
+
+
 def build_basis_fields(position: ChangePosition) -> dict[str, object]:
     return msgspec.structs.asdict(Basis(*position, secrets.token_hex(16)))
 
@@ -66,8 +74,8 @@ async def submit_form(
     form: Form,
     build_change: Callable[[], Change],
     conflict_message: str,
-) -> str:
-    """Return the command ID. Raises `RejectedFormError` for invalid input, or if the form's page was out of date.
+) -> AppliedChange:
+    """Raises `RejectedFormError` for invalid input, or if the form's page was out of date.
 
     `build_change` is not called for a repeated submission, whose own effect could make it fail.
     """
@@ -78,7 +86,7 @@ async def submit_form(
     fields = sorted(item for item in form.fields.items() if item[0] != CSRF_FIELD)
     command_id = hashlib.sha256(msgspec.json.encode([request.path, fields])).hexdigest()[:32]
     if command_id in coordinator.state.change_receipts:
-        return command_id
+        return AppliedChange(command_id)
     try:
         change, base = build_change(), ChangePosition(basis.base_epoch, basis.base_number)
         # A pause overwrites nothing, so only a reinstatement after the arrival of its request stops it.
@@ -93,7 +101,7 @@ async def submit_form(
             is_retry=is_pause,
             interface="page",
         )
-        await submit_command(coordinator, command, form.fields.get("confirmation", False))
+        reply = await submit_command(coordinator, command, form.fields.get("confirmation", False))
     except UnconfirmedChangeError as error:
         refusal = Refusal(RefusalCode.MALFORMED, "the change has consequences; check them, and tick the box to confirm")
         raise RejectedFormError(refusal, error.consequences) from error
@@ -103,10 +111,12 @@ async def submit_form(
         if error.refusal.code is not RefusalCode.CONFLICT:
             raise
         raise RejectedFormError(Refusal(RefusalCode.CONFLICT, conflict_message)) from error
-    return command_id
+    return AppliedChange(command_id, reply.consequences)
 
 
-def redirect_to_offers(command_id: str, list_query: str = "") -> Response:
+def redirect_to_offers(request: HttpRequest, change: AppliedChange, list_query: str = "") -> Response:
     """`list_query` has the filters and the page number of the list from which the change was made."""
-    parameters = dict(parse_qsl(list_query[:MAX_LIST_QUERY_LENGTH])) | {"applied": command_id}
+    parameters = dict(parse_qsl(list_query[:MAX_LIST_QUERY_LENGTH])) | {"applied": change.command_id}
+    if messages := [each.message for each in change.consequences if not each.needs_confirmation]:
+        parameters["warnings"] = encode_warnings(request, change.command_id, messages)
     return build_redirect(f"{paths.OFFERS}?{urlencode(parameters)}")

@@ -47,10 +47,10 @@ async def get_trend(context: ReportContext, request: HttpRequest) -> Response:
 
 def describe_trend(source: ReportSource, query: TrendQuery) -> dict[str, Any]:
     campaign_numbers = sorted({period.campaign_number for period in source.results.periods}, reverse=True)
-    if campaign_numbers and not (query.campaign or query.first_day or query.last_day):
-        query = msgspec.structs.replace(query, campaign=str(campaign_numbers[0]))
     start_s, end_s = convert_days(query.first_day, query.last_day)
     campaign = int(query.campaign) if query.campaign else None
+    if campaign_numbers and not (query.campaign or query.first_day or query.last_day):
+        campaign = campaign_numbers[0]  # The form does not keep this choice, which would limit the days entered next.
     selection = schema.ResultsQuery("json", query.segment, campaign, start_s, end_s, daily=True)
     periods = select_periods(source.results, selection)
     days = group_periods(periods, is_daily=True)

@@ -43,11 +43,11 @@ class FlyerJob(msgspec.Struct, frozen=True, tag=True):
 
     def run(self) -> "UploadResult":
         file, options = self.upload.file, self.upload.build_options()
-        offers, copied_fields = readers.read_offer_updates(file, options, self.catalogue.offers)
+        offers, copied_fields, locations = readers.read_offer_updates(file, options, self.catalogue.offers)
         own_names = {self.upload.time_zone_name} - {"UTC"}
         describe = functools.partial(format_cells, time_zones=load_time_zones([*own_names, *self.time_zone_names]))
         plan = plan_import(offers, self.catalogue, retires_others=self.retires_others, describe=describe)
-        return UploadResult(replace(plan.change, copied_fields=copied_fields), plan.differences)
+        return UploadResult(replace(plan.change, copied_fields=copied_fields), plan.differences, locations=locations)
 
 
 class TotalsJob(msgspec.Struct, frozen=True, tag=True):
@@ -69,6 +69,8 @@ class UploadResult(msgspec.Struct, frozen=True):
     comparison: Comparison | None = None
     errors: list[str] = []
     warnings: list[str] = []
+    locations: dict[str, str] = {}
+    """Those of `readers.OfferUpdates`."""
 
 
 async def parse_upload(job: FlyerJob | TotalsJob) -> UploadResult:

@@ -13,6 +13,7 @@ import msgspec
 
 from fedbandit.coordinator.admin.handlers import list_users, parse_query
 from fedbandit.coordinator.console import paths
+from fedbandit.coordinator.console.change_warnings import list_mirror_warnings
 from fedbandit.coordinator.console.cookies import get_cookie
 from fedbandit.coordinator.console.forms import Form
 from fedbandit.coordinator.console.rendering import build_redirect, describe_visit, render_page
@@ -21,6 +22,7 @@ from fedbandit.coordinator.operator_changes.changes import AddUser, RemoveUser
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.coordinator.users.access import find_principal
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.limits import MAX_ID_LENGTH
 from fedbandit.server.http import HttpRequest, Response, generate_token, hash_token
 
 _CONFLICT_MESSAGE = "the users may have changed since the page was shown; check the list, and submit again"
@@ -61,7 +63,9 @@ async def remove_user(coordinator: Coordinator, request: HttpRequest, form: Form
     return build_redirect(f"{paths.USERS}?{urlencode({'removed': fields['name']})}")
 
 
-def _convert_change(fields: Mapping[str, object], change_type: type[AddUser | RemoveUser]) -> AddUser | RemoveUser:
+def _convert_change(fields: Mapping[str, Any], change_type: type[AddUser | RemoveUser]) -> AddUser | RemoveUser:
+    if not 0 < len(fields["name"]) <= MAX_ID_LENGTH:
+        raise InputError(f"enter a name of 1 to {MAX_ID_LENGTH} characters")
     try:
         return msgspec.convert(fields, change_type)
     except msgspec.ValidationError as error:
@@ -72,6 +76,8 @@ def _render_users(coordinator: Coordinator, request: HttpRequest, status: int = 
     state = coordinator.state
     defaults = dict.fromkeys(("message", "confirmed_name", "removed_name", "added_name", "token"), "")
     values = describe_visit(coordinator, request) | defaults | {"submitted": {}, "is_refreshed": False} | values
+    has_change = values["added_name"] or values["removed_name"] in state.users
+    values["warnings"] = list_mirror_warnings(coordinator, state.change_position) if has_change else []
     users = {each.name: each for each in list_users(state)}
     basis = build_basis_fields(state.change_position)
     return render_page("users.html", status=status, users=users, known_names=state.users, basis=basis, **values)

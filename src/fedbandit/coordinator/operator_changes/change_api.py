@@ -265,11 +265,11 @@ def _check_filter(state: CoordinatorState, offer: Offer, previous: Offer) -> Non
     if not (state.accounts and offer.has_store_limit):
         return
     if unknown := [each for each in set(offer.store_ids).difference(previous.store_ids) if each not in state.accounts]:
-        raise InputError(f"offer_id {offer.offer_id!r}: store_id {min(unknown)!r} is not enrolled")
+        raise InputError(f"offer_id {offer.offer_id!r}: store_ids: store_id {min(unknown)!r} is not enrolled")
     new_tags = [each for each in offer.tags if each not in previous.tags]
     if unknown := [each for each in new_tags if not state.get_store_index().has_tag(each)]:
         tags = list(itertools.islice(state.get_store_index().iterate_tags(), 50))
-        raise InputError(f"offer_id {offer.offer_id!r}: no store has the tag {unknown[0]!r}; there are {tags}")
+        raise InputError(f"offer_id {offer.offer_id!r}: tags: no store has the tag {unknown[0]!r}; there are {tags}")
 
 
 def _check_offer(offer: Offer, previous: Offer, segments: set[str]) -> None:
@@ -282,5 +282,6 @@ def _check_offer(offer: Offer, previous: Offer, segments: set[str]) -> None:
         raise InputError(f"offer_id {offer.offer_id!r}: value must be at least {MIN_OFFER_VALUE:g}")
     if segments and (unknown := sorted(set(offer.segments) - segments - set(previous.segments))):
         raise InputError(
-            f"offer_id {offer.offer_id!r}: no store is in the segment {unknown[0]!r}; there are {sorted(segments)}"
+            f"offer_id {offer.offer_id!r}: segments: no store is in the segment {unknown[0]!r}; "
+            f"there are {sorted(segments)}"
         )

@@ -155,6 +155,11 @@ async def read_mirrored_version(config: ReplicaConfig) -> ViewVersion | None:
     return None if settings is None else settings.version
 
 
+def is_mirrored(state: CoordinatorState, position: ChangePosition, replica_count: int) -> bool:
+    """Return whether the copies of a majority have every change up to `position`."""
+    return 2 * sum(each >= position for each in state.mirrored_changes.values()) > replica_count
+
+
 class SettingsMirror:
     def __init__(self, group_commit: GroupCommit[CoordinatorMachine], config: ReplicaConfig) -> None:
         self._group_commit = group_commit
@@ -205,9 +210,7 @@ class SettingsMirror:
         replica_count = self._count_replicas()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(MAJORITY_TIMEOUT_S):
-                while (
-                    sum(each >= expected for each in self._machine.state.mirrored_changes.values()) * 2 <= replica_count
-                ):
+                while not is_mirrored(self._machine.state, expected, replica_count):
                     await self._group_commit.wait_for_next_entry()
                 return True
         return False

@@ -14,3 +14,8 @@ addEventListener("submit", event => {
 addEventListener("click", event => {
   if (event.detail > 1 && event.target.closest("form[method=post] :is(button, .choice)")) event.preventDefault();
 });
+// The browser itself refuses a reversed range of days, so the form stays.
+addEventListener("input", ({ target }) => {
+  const { first_day: firstDay, last_day: lastDay } = target.form?.elements ?? {};
+  if (firstDay && lastDay) lastDay.min = firstDay.value;
+});
