@@ -8,6 +8,7 @@ from fedbandit.coordinator.admin.schema import DASHBOARD_PATH, DASHBOARD_STORES_
 from fedbandit.coordinator.console import paths
 from fedbandit.coordinator.operator_changes.changes import UpsertOffers
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.server.ingress import MAX_AUTHORIZED_BODY_BYTES
 from tests.admin.harness import STORES, Chain, run_chain
 from tests.browser import needs_browser, open_browser
 from tests.console.harness import create_user
@@ -119,6 +120,15 @@ def test_selected_days_keep_the_segment(window):
     window.focus_control("[name=first_day]").send_keys("01012020")
     window.activate_control("Show these days (UTC)")
     assert "Offers in city" in window.read_text("#offers")
+
+
+def test_refusal_of_the_ingress_worker_is_a_page(window):
+    """A stopping replica refuses a form in the same place, but only for a moment."""
+    (path := window.chain.directory / "large.csv").write_bytes(bytes(MAX_AUTHORIZED_BODY_BYTES))
+    window.open_page(paths.FLYER)
+    window.list_elements("[name=file]")[0].send_keys(str(path))
+    window.activate_control("Show the differences")
+    assert "This request was not taken: the body has" in window.read_text("#error")
 
 
 def test_long_segment_name_fits_a_phone(window):

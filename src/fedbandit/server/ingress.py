@@ -57,6 +57,7 @@ from fedbandit.server.http import (
     hash_token,
 )
 from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
+from fedbandit.server.refusal_page import encode_route_refusal
 from fedbandit.server.reply_stream import ReplyStream, write_response
 from fedbandit.server.request_queue import RequestQueue
 from fedbandit.server.routes import READY_PATH, build_text_response
@@ -174,7 +175,6 @@ class Ingress:
 
     def handle_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
         parser = self._parsers.get(scope.path)
-        encode = encode_refusal if parser else encode_json_refusal
         try:
             if self._core.get_queue_length() >= MAX_FORWARDED_COUNT + (0 if parser else RESERVED_ROUTE_COUNT):
                 raise RefusedError(_QUEUE_FULL)
@@ -187,9 +187,11 @@ class Ingress:
             else:
                 self._forward_parsed(protocol, scope, body, parser)
         except RefusedError as error:
-            self._refuse_request(protocol, encode(error.refusal))
+            self._refuse_request(protocol, _encode_own_refusal(error.refusal, scope, parser))
         except ProtocolError as error:
-            self._refuse_request(protocol, encode(Refusal(RefusalCode.MALFORMED, str(error))))
+            self._refuse_request(
+                protocol, _encode_own_refusal(Refusal(RefusalCode.MALFORMED, str(error)), scope, parser)
+            )
 
     async def _drain(self) -> None:
         await self._is_draining.wait()
@@ -281,6 +283,10 @@ class Ingress:
 def _estimate_weight(path: str, body: bytes) -> int:
     """Return about how many increments the core merges for a request. A gateway does not parse it."""
     return min(MAX_INCREMENTS_PER_RESEND, 1 + len(body) // MIN_INCREMENT_BYTES) if path in _RESEND_PATHS else 1
+
+
+def _encode_own_refusal(refusal: Refusal, scope: Scope, parser: RequestParser | None) -> Response:
+    return encode_refusal(refusal) if parser else encode_route_refusal(refusal, scope.headers.get("accept", ""))
 
 
 def _check_body_length(scope: Scope, max_bytes: int) -> None:
