@@ -31,6 +31,16 @@ def test_cap_on_a_fixed_offer_needs_confirmation_if_a_store_would_print_nothing(
     assert list_confirmations(client_version, *changes) == expected
 
 
+@pytest.mark.parametrize(
+    ("limit", "is_served"),
+    [({"tags": ("bakery",)}, False), ({"store_ids": ("b",)}, False), ({"store_ids": ("a",)}, True)],
+)
+def test_fixed_offer_that_a_store_of_the_holdout_does_not_serve_is_named(limit, is_served):
+    change = UpsertOffers((Offer("tea", **limit),))
+    assert list_confirmations("0.5.0", change, FIXED_HOLDOUT) == ([] if is_served else [True])
+    assert list_confirmations("0.5.0", FIXED_HOLDOUT, change) == ([] if is_served else [False])
+
+
 def test_cap_on_another_offer_has_no_consequence():
     assert list_confirmations("0.4.0", CAP, SetHoldout(("a",), ("coffee",))) == []
 

@@ -51,7 +51,11 @@ def iterate_estimates(
             spans_s[1, stores] = now_s + step_s * shared_counts / counts[stores]
             policy.add_shared_decisions(stores, shared_counts, spans_s[1, stores])
         chain = replace(chain, now_s=now_s + step_s)
-        table = np.concatenate([table, seal_plans(policy, spans_s, chain.now_s, get_factor, rng)])
+        rows = seal_plans(policy, spans_s, chain.now_s, get_factor, rng)
+        # A store's traffic is an exponentially weighted mean with a time constant of one day.
+        since_days = np.maximum((rows["time_s"] + rows["wait_s"] - START_S)[:, None] - closed_s, 0) / DAY_S
+        rows["checkouts_per_day"] *= 1 - np.diff(np.exp(-since_days))[:, 0]
+        table = np.concatenate([table, rows])
 
 
 def summarize_at_evidence_time(estimate, chain):

@@ -88,9 +88,9 @@ SCENARIOS = {
     "one-offer-becomes-slow": Scenario(delay_by(4 * HOUR_S, 0.01, [0], 0, 3 * DAY_S), DAY_S / 2, 7 * DAY_S, 3 * HOUR_S),
     "delay-of-a-week": Scenario(delay_by(7 * DAY_S, 0.5), 30 * DAY_S, 42 * DAY_S, DAY_S),
     "window-of-the-median-delay": Scenario(delay_by(2 * DAY_S, 1.0), 2 * DAY_S, 21 * DAY_S, 12 * HOUR_S),
-    "weekly-visits": Scenario(redeem_on_a_weekly_visit, 21 * DAY_S, 35 * DAY_S, DAY_S, max_width=8.0),
+    "weekly-visits": Scenario(redeem_on_a_weekly_visit, 21 * DAY_S, 35 * DAY_S, DAY_S),
     "nightly-imports": Scenario(import_nightly, 2 * DAY_S, 5 * DAY_S, 2 * HOUR_S, {"open_s": 12 * HOUR_S}),
-    "weekly-imports": Scenario(import_weekly, 8 * DAY_S, 36 * DAY_S, 12 * HOUR_S, max_width=8.0),
+    "weekly-imports": Scenario(import_weekly, 8 * DAY_S, 36 * DAY_S, 12 * HOUR_S),
     **{  # Only the ladder's few rows show these rates, so only the intervals are checked.
         name: Scenario(get_share, 30.0, *times_s, {"open_s": 12 * HOUR_S}, max_width=None)
         for name, get_share, *times_s in (

@@ -72,3 +72,9 @@ def test_no_row_is_dated_before_the_start_of_its_offer():
     table["slot_id"], table["time_s"][-1] = table["slot_id"][0], START_S + 7_200
     rows = prepare_table(table, select_offers(table, chain.catalogue, chain.now_s), chain, None).rows
     assert rows.times_s[rows.offers == 1].tolist() == [START_S + 3_600]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the slope is not kept when the rows that show it are evicted")
+def test_rates_stay_those_of_all_customers_once_the_keyless_customers_rows_are_evicted():
+    table, chain = draw_flyers(0.75, 0.05, np.random.default_rng(0))
+    assert summarize_table(table[table["sequence"] > 1], chain).rate == pytest.approx(0.1, rel=0.3)

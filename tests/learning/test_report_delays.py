@@ -197,7 +197,6 @@ def test_rates_do_not_stay_low_after_closed_days():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the rates stay low in about one run in 20")
-def test_rates_recover_after_closed_days_in_a_run_that_is_known_to_fail():
+def test_rates_recover_after_closed_days_that_interrupt_the_waits_of_the_newest_rows():
     ages_s, _, rates, _ = late_scenarios.record_ratios("closed-days", 2011)
     assert np.mean(np.abs(np.log(rates[ages_s > late_scenarios.CLOSED_S[1] + DAY_S])) < 0.4) > 0.9

@@ -7,6 +7,7 @@ import pytest
 from scipy import stats
 
 from fedbandit.learning.estimator import estimate_models, summarize_estimate
+from fedbandit.learning.past_rates import summarize_past_rates
 from fedbandit.learning.view.demand import draw_panel_numbers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -147,3 +148,16 @@ def test_only_row_without_redemptions_is_evidence_if_its_count_shows_eligible_ch
     table["noised_count"], table["noised_sum"] = [28, 84, noised_count], [16, 3, 0]
     summary = summarize_estimate(estimate_models(table, chain, None), chain)
     assert summary.has_evidence.tolist() == [[True, True, has_evidence]]
+
+
+@pytest.mark.parametrize(("day", "expected"), [(17, 0.08), (20, 0.16)])
+def test_rate_of_a_past_day_has_the_weekly_cycle(day, expected):
+    chain, rng = describe_chain(STORE_COUNT, 4, START_S + 21 * DAY_S), np.random.default_rng(0)
+    rates = (np.full((STORE_COUNT, 4), 0.16 if quarter // 4 % 7 >= 5 else 0.08) for quarter in range(4 * 21))
+    tables = [
+        draw_evidence(chain, each, START_S + (index + 0.5) * DAY_S / 4, rng, 50) for index, each in enumerate(rates)
+    ]
+    summary = summarize_past_rates(
+        np.concatenate(tables), chain, np.tile(START_S + DAY_S * np.array([day, day + 1]), (4, 1))
+    )
+    assert summary.rate == pytest.approx(expected, rel=0.1)

@@ -31,6 +31,7 @@ def summarize_past_rates(table: EvidenceTable, chain: ChainDescription, spans_s:
     overlaps_s = np.diff(np.clip(edges_s[:, None], *spans_s.T), axis=0)
     ratios = np.exp(fit.paths.log_rate - fit.paths.log_rate[-1])[..., is_reported]
     factors = np.einsum("to,tso->so", overlaps_s / overlaps_s.sum(axis=0), ratios)
+    factors *= fit.cycles.compute_day_factors(spans_s, np.flatnonzero(is_reported))
     # The rows of earlier runs and campaigns say nothing about these spans.
     has_evidence = summary.evidence_time_s >= offers.prior.start_s[is_reported]
     return summary._replace(

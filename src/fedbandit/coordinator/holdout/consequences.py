@@ -1,4 +1,4 @@
-"""The changes after which a holdout's stores could print no coupon, which would inflate the measured gain."""
+"""The changes after which a holdout's stores could print no coupon or another one, which distorts the measured gain."""
 
 import re
 from collections.abc import Iterator
@@ -8,6 +8,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import Change, Consequence, format_ids
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.store_profile import EMPTY_PROFILE
 
 EXISTING_SYSTEM_RELEASE = (0, 4)
 """The first whose decisions have `uses_existing_system`."""
@@ -25,17 +26,56 @@ def list_holdout_consequences(state: CoordinatorState, change: Change, catalogue
     if isinstance(change, changes.SetHoldout):
         if uses_existing_system(change.design or None):
             yield from _check_existing_system(state, change.store_ids)
-        elif capped_ids := _find_capped_ids(catalogue, change.offer_ids):
+        if capped_ids := _find_capped_ids(catalogue, change.offer_ids):
             yield _describe_caps(state, capped_ids, change.store_ids)
+        if unserved_ids := _find_unserved_stores(state, catalogue, change.offer_ids, change.store_ids):
+            yield Consequence(_describe_unserved_stores(unserved_ids), needs_confirmation=True)
     elif state.holdout_offer_ids and catalogue is not state.catalogue:
         old_ids, new_ids = (_find_capped_ids(each, state.holdout_offer_ids) for each in (state.catalogue, catalogue))
+        store_ids = tuple(each.store_id for each in state.accounts.settings if each.is_holdout)
         if capped_ids := new_ids - old_ids:
-            store_ids = tuple(each.store_id for each in state.accounts.settings if each.is_holdout)
             yield _describe_caps(state, capped_ids, store_ids)
+        old_ids, new_ids = (
+            _find_unserved_stores(state, each, state.holdout_offer_ids, store_ids)
+            for each in (state.catalogue, catalogue)
+        )
+        if unserved_ids := new_ids - old_ids:
+            yield Consequence(_describe_unserved_stores(unserved_ids))
 
 
 def _find_capped_ids(catalogue: Catalogue, offer_ids: tuple[str, ...]) -> set[str]:
     return {offer.offer_id for offer in catalogue.offers if offer.has_cap}.intersection(offer_ids)
+
+
+def _find_unserved_stores(
+    state: CoordinatorState, catalogue: Catalogue, offer_ids: tuple[str, ...], store_ids: tuple[str, ...]
+) -> set[str]:
+    """Return the stores that the segments, tags and store IDs of all these offers leave out."""
+    fixed_ids = set(offer_ids)
+    if not (offers := [offer for offer in catalogue.offers if offer.offer_id in fixed_ids]):
+        return set()
+    limits = [(offer, set(offer.store_ids), set(offer.tags)) for offer in offers]
+    return {
+        account.store_id
+        for account in filter(None, map(state.accounts.get_settings, store_ids))
+        if not any(
+            offer.is_in_segment(account.segment)
+            and (
+                not offer.has_store_limit
+                or account.store_id in ids
+                or tags.intersection((account.profile or EMPTY_PROFILE).tags)
+            )
+            for offer, ids, tags in limits
+        )
+    }
+
+
+def _describe_unserved_stores(store_ids: set[str]) -> str:
+    return (
+        f"The holdout's stores {format_ids(store_ids)} serve none of its offers, because of their segments, tags or "
+        "store_ids. They serve random offers, which changes what `holdout compare` measures. Give the holdout an offer "
+        "that all of its stores serve."
+    )
 
 
 def _find_old_stores(state: CoordinatorState, store_ids: tuple[str, ...], release: tuple[int, int]) -> list[str]:

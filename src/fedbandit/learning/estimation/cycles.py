@@ -11,7 +11,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import FloatArray, IndexArray
 from fedbandit.learning.estimation.smoother import compute_log_evidence
 from fedbandit.learning.view.prior import HOURS_PER_WEEK, MAX_CYCLE_COUNT
-from fedbandit.protocol.clock import HOUR_S
+from fedbandit.protocol.clock import DAY_S, HOUR_S
 
 DAY_COUNT = 35
 MAX_FITTED_OFFER_COUNT = 600
@@ -48,6 +48,15 @@ class Cycles(NamedTuple):
     def get_log_factors(self, times_s: FloatArray, offers: IndexArray) -> FloatArray:
         hours = (times_s * (1 / HOUR_S)).astype(np.intp) % HOURS_PER_WEEK if len(self.profile) else 0
         return np.asarray((self.profile.T @ self.loadings)[hours, offers])
+
+    def compute_day_factors(self, spans_s: FloatArray, offers: IndexArray) -> FloatArray:
+        """Return the mean factor of each offer in its span of up to a day, over that of the same hours on all days.
+
+        The hours of the day cancel, because it is unknown how many checkouts each one has.
+        """
+        times_s = np.linspace(spans_s[:, 0], spans_s[:, 1], 2 * 24 + 1)[1::2] + DAY_S * np.arange(7)[:, None, None]
+        factors = np.broadcast_to(np.exp(self.get_log_factors(times_s, offers)), times_s.shape).mean(axis=1)
+        return np.asarray(factors[0] / factors.mean(axis=0))
 
 
 def create_cycles(offer_count: int) -> Cycles:

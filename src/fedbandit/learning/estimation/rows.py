@@ -27,6 +27,11 @@ BRAND_HISTORY_LENGTH = 2
 """Besides the context, this many ended offers of each current brand stay in the fit, up to that total."""
 MAX_MIX_OFFER_COUNT = 30
 """So do this many that show the `customer_mix`, because the stores' keyless budgets are spent early."""
+_SEAL_BIN_S = DAY_S / 2
+_MAX_CLOSED_TRAFFIC_SHARE = 0.25
+"""A night, a quiet day or a panel of small stores leaves more."""
+_MIN_CLOSED_STORE_COUNT = 4
+_MAX_CLOSED_WAIT_SHARE = 0.9
 UPCOMING_S = DAY_S
 """Offers that start within this time are in the model already, for the stores that are offline then."""
 
@@ -51,8 +56,10 @@ class Rows(NamedTuple):
     segments: IndexArray
     offers: IndexArray
     times_s: FloatArray
-    ages_s: FloatArray
+    waits_s: FloatArray
     """From the middle of the decisions to the seal."""
+    ages_s: FloatArray
+    """The same without the days on which the chain was closed."""
     window_classes: IntArray
     """Of the offer at the row's time."""
     decisions: FloatArray
@@ -173,10 +180,35 @@ def prepare_table(
         changed = _select_rows(table, is_selected & np.isin(table["slot_id"], slot_ids), offers, chain, claims)
         is_kept = ~np.isin(previous.rows.slot_ids, slot_ids)
         rows = Rows._make(np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
+    is_open = rows.waits_s < offers.window_s[rows.offers]  # The outcome window also ends on a closed day.
+    rows = rows._replace(ages_s=rows.waits_s - is_open * _estimate_closed_s(rows))
     if not names_levels:
         store_shares = estimate_keyless_shares(table, chain.store_count, len(chain.store_keys))
         rows = rows._replace(keyless_gaps=store_shares[rows.stores] - rows.keyless_shares)
     return PreparedTable(table, offers, rows)
+
+
+def _estimate_closed_s(rows: Rows) -> FloatArray:
+    """Return the part of each long wait in which the stores were closed, so that nobody could redeem a coupon.
+
+    A row has its store's traffic at the seal, which falls by a factor of e in each day without checkouts. The median
+    over the rows of similar seals keeps one store's size or claim from counting.
+    """
+    if not (is_long := rows.waits_s > DAY_S).any():
+        return np.zeros(len(is_long))
+    seals_s, traffic = rows.times_s + rows.waits_s, rows.checkouts_per_day + 1
+    shares = traffic / np.median(traffic[is_long])  # A store's first rows have the traffic of a few hours.
+    seal_bins, spans_s = seals_s // _SEAL_BIN_S, []
+    for seal_bin in np.unique(seal_bins[is_long & (shares < _MAX_CLOSED_TRAFFIC_SHARE)]):
+        members = np.flatnonzero(seal_bins == seal_bin)
+        is_low = np.median(shares[members]) < _MAX_CLOSED_TRAFFIC_SHARE
+        if len(np.unique(rows.stores[members])) >= _MIN_CLOSED_STORE_COUNT and is_low:
+            spans_s.append(np.median([seals_s[members] + DAY_S * np.log(shares[members]), seals_s[members]], axis=1))
+    closed_s, counted_s = np.zeros(len(is_long)), -np.inf
+    for start_s, end_s in sorted(map(tuple, spans_s)):
+        start_s, counted_s = max(start_s, counted_s), max(end_s, counted_s)
+        closed_s += np.clip(seals_s, start_s, counted_s) - np.clip(rows.times_s, start_s, counted_s)
+    return np.asarray(np.minimum(closed_s * is_long, _MAX_CLOSED_WAIT_SHARE * rows.waits_s))
 
 
 def _find_expected_rows(table: EvidenceTable) -> BoolArray:
@@ -209,6 +241,7 @@ def _select_rows(
         segments=table["segment_index"].copy(),
         offers=indexes[is_trusted],
         times_s=np.minimum(times_s[is_trusted], chain.now_s),
+        waits_s=table["wait_s"].copy(),
         ages_s=table["wait_s"].copy(),
         window_classes=_find_window_classes(indexes[is_trusted], times_s[is_trusted], offers, chain),
         decisions=table["decision_count"].copy(),
