@@ -18,7 +18,8 @@ A date is shown as a day of the first candidate in which it is a midnight, and o
 ## The form
 
 The form shows both dates in the zone of its field, and reads them in it, so another zone moves both. A date that names its own zone stays.
-The field is empty if the dates disagree, or if only UTC is left for a time that is no midnight there. An edited date then needs a zone, and none is guessed.
+The field is empty if the dates disagree, if only UTC is left for a time that is no midnight there, or if no date is a midnight and several zones are possible.
+An edited date then needs a zone, and none is guessed.
 
 A form that returns keeps its first zone. Choosing it again would mark unchanged dates as "changed meanwhile" once the browser remembers a new zone.
 

@@ -51,6 +51,8 @@ def test_entered_day_is_shown_as_that_day(day, name):
         ([(BERLIN_MIDNIGHT_S,), (None, UTC_MIDNIGHT_S)], [BERLIN, UTC], None),
         ([(BERLIN_MIDNIGHT_S - 7_200,), (BERLIN_MIDNIGHT_S,)], [ZoneInfo("Europe/London"), BERLIN, UTC], BERLIN),
         ([(UTC_MIDNIGHT_S,)], [BERLIN, UTC], UTC),
+        ([(BERLIN_MIDNIGHT_S - 7_200,)], [BERLIN, UTC], BERLIN),
+        ([(BERLIN_MIDNIGHT_S - 7_200,)], [ZoneInfo("Europe/London"), BERLIN, UTC], None),
         ([(None, UTC_MIDNIGHT_S)], [BERLIN, UTC], LOCAL_TIME),
     ],
 )

@@ -60,6 +60,8 @@ def find_common_time_zone(dates: Sequence[StoredDate], candidates: Sequence[tzin
     if len(times_s) < len(dates):
         return None if times_s else LOCAL_TIME
     midnights_s = [time_s for time_s in times_s if any(is_midnight(time_s, each) for each in candidates)]
+    if not midnights_s and len(candidates) > 2:  # A time of day could be in any of them.
+        return None
     time_zone = next((each for each in candidates if all(is_midnight(time_s, each) for time_s in midnights_s)), None)
     return None if time_zone is UTC and midnights_s != times_s else time_zone
 
