@@ -112,6 +112,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Decoding workbooks without a loader](design/workbook-decoding.md)
 - [Tags, local dates, payloads and totals](design/flyers.md)
 - [Caps on prints and redemptions](design/caps.md)
+- [Both bounds of a cap](design/cap-accounting.md)
 - [Users, sessions and the audit trail](design/users-and-audit.md)
 - [The dashboard's numbers](design/dashboard.md)
 - [Measuring regret with real store processes](design/demo-fleet.md)

@@ -1,6 +1,7 @@
 # Caps on prints and redemptions
 
 docs/caps.md says what the product does. This file has the reasons. The pacing rule is in `learning/store/pacing.py`.
+[cap-accounting.md](cap-accounting.md) has the changes of 0.5.0 to rounds, leases and markers.
 
 ## Problem
 

@@ -16,7 +16,7 @@ from fedbandit.simulation.attainable_value import compute_attainable_values, com
 from fedbandit.simulation.engine import Learner, Settings, run_learner, summarize_regret
 from fedbandit.simulation.learners import list_learner_names, simulate_learner
 from fedbandit.simulation.learners.local_only import LocalOnlyLearner
-from fedbandit.simulation.retail_chains import RetailChain, generate_retail_chain
+from fedbandit.simulation.retail_chains import RETAIL_CHAINS, RetailChain, generate_retail_chain
 from fedbandit.simulation.workload import Caps, build_workload, save_workload
 
 CHAIN = RetailChain(4, 12, (300.0, 900.0), 6, 0, median_rate=0.05, has_contexts=True, cap_counts=(1, 1))
@@ -146,3 +146,11 @@ def test_small_batches_of_a_capped_offer_do_not_make_its_customers_rarer():
         ratios.append((result.best_value - result.regret).sum() / expected)
         customers.clear()
     assert np.mean(ratios) == pytest.approx(1, abs=0.03)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="most redemptions are reported after the offer's end")
+def test_redemption_cap_of_one_week_is_delivered_with_late_redemptions():
+    workload = generate_retail_chain(replace(RETAIL_CHAINS["caps"], day_count=7), 21, 100)
+    result = simulate_learner(workload, "federated", Settings(max_step_s=HOUR_S, redemption_delay_s=4 * DAY_S))
+    assert result.statistics["median_redemption_delivery"] >= 0.95
