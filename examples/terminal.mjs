@@ -23,6 +23,8 @@ const MAX_QUEUED_REPORT_COUNT = 200_000;
 const DROPPED_BATCH_COUNT = 100; // Each removal moves the whole queue.
 const MAX_BLOCKLIST_BYTES = 2 ** 20;
 const MIN_APPENDED_STATE_BYTES = 4096; // A smaller state is rewritten, which takes one page too.
+const REWRITTEN_BYTES_PER_S = 500;
+const RANKING_SAVE_INTERVAL_S = 60;
 const MAX_MATCH_LEVEL = 7;
 const MAX_LEVELS_BYTES = 900_000; // The agent refuses a body above 1 MiB.
 const OFFER_ID_PATTERN = /^\P{Surrogate}{1,64}$/u;
@@ -154,24 +156,29 @@ export class Terminal {
     const unixTimeS = ranking.restoredUnixTimeS ?? Date.now() / 1000 - measuredAgeS;
     const reports = [...this.#deliveries.flatMap((each) => each.reports), ...this.#queuedReports];
     const next = { ...file, addedCount: this.#addedReportCount, reportCount: reports.length };
-    const [limits, intervalS] = [describeLimits(ranking), Math.max(60, ranking.offers.length / 2)];
-    const isRankingDue = limits !== file?.limits || uptime() > file.rankingSavedS + intervalS;
+    const limits = describeLimits(ranking);
+    const isRankingDue = limits !== file?.limits || uptime() > file.rankingSavedS + RANKING_SAVE_INTERVAL_S;
     if (!isRankingDue && next.addedCount === file.addedCount && next.reportCount === file.reportCount) return true;
-    const isRewrite = !file || file.stateBytes < MIN_APPENDED_STATE_BYTES || file.fileBytes > 4 * file.stateBytes;
+    // A rewrite saves the current order, and erases the confirmed reports.
+    const isOutdated = file && uptime() > file.rewrittenS + file.stateBytes / REWRITTEN_BYTES_PER_S;
+    const isRewrite = !file || isOutdated || file.stateBytes < MIN_APPENDED_STATE_BYTES;
     const state = isRewrite || isRankingDue ? { ranking, measuredAgeS, unixTimeS } : {};
-    if (state.ranking) Object.assign(next, { limits, rankingSavedS: uptime(), payloadsTag: ranking.payloads_tag });
+    if (state.ranking) Object.assign(next, { limits, rankingSavedS: uptime(), ranking, ends: describeEnds(ranking) });
     this.#file = undefined;
     try {
       if (isRewrite) {
         const text = `${JSON.stringify({ terminalId: this.#terminalId, ...state, reports })}\n`;
         await writeAtomically(statePath, text);
-        next.stateBytes = next.fileBytes = text.length;
+        [next.stateBytes, next.rewrittenS] = [text.length, uptime()];
       } else {
-        if (state.ranking && ranking.payloads_tag === file.payloadsTag) state.ranking = { ...ranking, payloads: undefined };
+        if (state.ranking) {
+          const payloads = ranking.payloads_tag === file.ranking.payloads_tag ? undefined : ranking.payloads;
+          const omitted = next.ends === file.ends ? { offers: undefined, level_ranks: undefined, capped_offer_ids: undefined } : {};
+          state.ranking = { ...ranking, payloads, ...omitted };
+        }
         const added = reports.slice(Math.max(0, reports.length - (next.addedCount - file.addedCount)));
         const text = `${JSON.stringify({ ...state, reports: added, reportCount: reports.length })}\n`;
         await syncFile(statePath, fs.constants.O_WRONLY | fs.constants.O_APPEND, text);
-        next.fileBytes += text.length;
       }
     } catch (error) {
       logError(`cannot write ${statePath}: ${error.message}`);
@@ -460,13 +467,23 @@ function describeLimits(ranking) {
   return JSON.stringify([describeRevision(ranking), store_tag, is_local, payloads_tag, ...limits]);
 }
 
+function describeEnds({ offers, time_s, capped_offer_ids = [] }) {
+  const ends = offers.map((each) => `${each.offer_id} ${each.ends_in_s === null || (time_s + each.ends_in_s).toFixed(2)}`);
+  return JSON.stringify([ends.sort(), [...capped_offer_ids].sort()]);
+}
+
 // The first line is a whole state, and each other one has changes. A power cut can leave the last one incomplete.
 function parseState(text) {
   const [first, ...changes] = text.split("\n");
   const state = JSON.parse(first);
   for (const line of changes.slice(0, -1)) {
-    const { ranking = state.ranking, reports, ...fields } = JSON.parse(line);
-    Object.assign(state, fields, { ranking: { payloads: state.ranking.payloads, ...ranking } });
+    const { ranking, reports, ...fields } = JSON.parse(line);
+    Object.assign(state, fields);
+    if (ranking) {
+      const { offers, time_s, level_ranks, capped_offer_ids, payloads } = state.ranking;
+      const kept = { offers: shiftEnds(offers, time_s - ranking.time_s), level_ranks, capped_offer_ids, payloads };
+      state.ranking = { ...kept, ...ranking };
+    }
     for (const report of reports) state.reports.push(report);
   }
   return { ...state, reports: state.reports.slice(state.reports.length - (state.reportCount ?? state.reports.length)) };

@@ -1,7 +1,10 @@
 """Terminals poll a large ranking without building, receiving or saving it again."""
 
 import json
+import shutil
+from contextlib import ExitStack, closing
 
+import msgspec
 import psutil
 import pytest
 from msgspec.structs import replace
@@ -13,7 +16,7 @@ from fedbandit.coordinator.operator_changes.changes import UpdateOffers, UpsertO
 from fedbandit.protocol.catalogue import Offer
 from tests.client import test_terminal_faults
 from tests.client.test_terminal_faults import run_javascript
-from tests.client.test_three_clients import needs_node
+from tests.client.test_three_clients import NodeAdapter, PythonAdapter, needs_node
 
 agent = test_terminal_faults.agent
 
@@ -67,10 +70,39 @@ def test_terminal_saves_neither_a_new_order_nor_unchanged_payloads(tmp_path):
         file.save_state(SavedRanking(saved, 0.0))
         byte_counts.append(psutil.Process().io_counters().write_chars - start_bytes)
     file.close()
-    assert byte_counts[0] > 500_000 and byte_counts[1] < 4_096 and 4_096 < byte_counts[2] < 100_000
+    assert byte_counts[0] > 500_000 and byte_counts[1] < 4_096 and 4_096 < byte_counts[2] < 30_000
     file = TerminalStateFile(tmp_path / "state")
     assert file.ranking.ranking == saved
     file.close()
+
+
+@pytest.mark.parametrize("adapter_class", [PythonAdapter, pytest.param(NodeAdapter, marks=needs_node)])
+@pytest.mark.parametrize("change", ["none", "pause", "end", "payload"])
+def test_restarted_terminal_has_the_ends_and_payloads_of_its_last_revision(
+    store, agent, tmp_path, adapter_class, change
+):
+    """The second save of a large ranking writes only what has changed."""
+    offer = Offer("apple", end_s=store.clock.true_s + 1_000, payload="old" * 600, value=1e3)
+    store.coordinator.apply_change(UpsertOffers((offer, *(Offer(each, payload="x" * 2_000) for each in "bcd"))))
+    store.skip_time(61)
+    with ExitStack() as stack:
+        terminal = adapter_class(store, agent, tmp_path / "terminal", stack)
+        terminal.select_offer()
+        fields = {"pause": {"is_paused": True}, "end": {"end_s": offer.end_s + 50}, "payload": {"payload": "new"}}
+        store.coordinator.apply_change(UpsertOffers((offer := replace(offer, **fields.get(change, {})),)))
+        store.skip_time(200)
+        assert terminal.select_offer()[0][0] != "t"
+        shutil.copy(tmp_path / "terminal", path := tmp_path / "crashed")
+        if adapter_class is NodeAdapter:
+            agent.is_down = True
+            assert adapter_class(store, agent, path, stack).call_method("saveState")
+            ranking = msgspec.convert(json.loads(path.read_text())["ranking"], api.Ranking)
+        else:
+            ranking = stack.enter_context(closing(TerminalStateFile(path))).ranking.ranking
+    ends_s = {each.offer_id: each.ends_in_s and ranking.time_s + each.ends_in_s for each in ranking.offers}
+    expected = (None, None) if offer.is_paused else (pytest.approx(offer.end_s, abs=0.02), offer.payload)
+    assert (ends_s.get("apple"), ranking.payloads.get("apple")) == expected
+    assert (ranking.view_version, len(ranking.level_ranks)) == (store.status.view_version, len(ends_s))
 
 
 @pytest.mark.parametrize("cause", ["redemption", "restart of the agent", "close"])

@@ -192,6 +192,18 @@ class Ranking(msgspec.Struct, frozen=True):
         )
         return replace(self, offers=offers, substitute_offers=substitutes, time_s=time_s)
 
+    def omit_lists(self) -> "Ranking":
+        return replace(self, offers=[], substitute_offers=[], level_ranks=[], capped_offer_ids=[], is_unchanged=True)
+
+    def has_same_offers(self, other: "Ranking") -> bool:
+        """Compare all that `omit_lists` omits, except the order."""
+        aligned = other.advance_time(self.time_s or 0.0)
+        return (
+            set(self.capped_offer_ids) == set(other.capped_offer_ids)
+            and _has_same_ends(self.offers, aligned.offers, 0.01)
+            and _has_same_ends(self.substitute_offers, aligned.substitute_offers, 0.01)
+        )
+
     def restore_omitted(self, known: "Ranking") -> "Ranking":
         """Take what this reply omits from `known`, whose tags the request has stated."""
         payloads = known.payloads if self.payloads is None and self.payloads_tag else self.payloads
@@ -233,13 +245,7 @@ class Ranking(msgspec.Struct, frozen=True):
             return self.allowed_offers is other.allowed_offers
         if self.allowed_offers.blocked_offer_ids != other.allowed_offers.blocked_offer_ids:
             return False
-        ends_s, other_ends_s = (
-            {offer.offer_id: math.inf if offer.ends_in_s is None else offer.ends_in_s for offer in each.offers}
-            for each in (self.allowed_offers, other.allowed_offers)
-        )
-        return ends_s.keys() == other_ends_s.keys() and all(
-            math.isclose(end_s, other_ends_s[offer_id], abs_tol=1.0) for offer_id, end_s in ends_s.items()
-        )
+        return _has_same_ends(self.allowed_offers.offers, other.allowed_offers.offers, 1.0)
 
     def has_same_revision(self, other: "Ranking") -> bool:
         return (self.view_version, self.offers_revision) == (other.view_version, other.offers_revision)
@@ -255,6 +261,16 @@ class Ranking(msgspec.Struct, frozen=True):
             return (self.view_version or ()) < (other.view_version or ())
         revision, other_revision = self.offers_revision or ("", 0), other.offers_revision or ("", 0)
         return revision[0] == other_revision[0] and revision[1] < other_revision[1]
+
+
+def _has_same_ends(offers: list[RankedOffer], other_offers: list[RankedOffer], tolerance_s: float) -> bool:
+    ends_s, other_ends_s = (
+        {offer.offer_id: math.inf if offer.ends_in_s is None else offer.ends_in_s for offer in each}
+        for each in (offers, other_offers)
+    )
+    return ends_s.keys() == other_ends_s.keys() and all(
+        math.isclose(end_s, other_ends_s[offer_id], abs_tol=tolerance_s) for offer_id, end_s in ends_s.items()
+    )
 
 
 class ErrorReply(msgspec.Struct, frozen=True):

@@ -37,7 +37,7 @@ class RankingCache:
                 time_s = self._ranking.time_s or time_s
             ranking = self._ranking
         if known_tag == ranking.ranking_tag:
-            ranking = replace(ranking, offers=[], level_ranks=[], capped_offer_ids=[], is_unchanged=True)
+            ranking = ranking.omit_lists()
         return replace(ranking.advance_time(time_s), view_age_s=status.view_age_s), status
 
     def _is_current(self, revision: api.OffersRevision, status: StoreStatus, time_s: float) -> bool:

@@ -17,10 +17,11 @@ from fedbandit.protocol.errors import ConfigurationError, ProtocolError
 from fedbandit.protocol.files import has_file
 
 RANKING_SAVE_INTERVAL_S, RANKING_SAVE_S_PER_OFFER = 60.0, 0.5
-"""For a ranking whose only change is in its durations or its order. The longer interval bounds the bytes written."""
+"""For a ranking whose only change is in its durations. A new order waits for the longer of the two."""
 LOAD_RETRY_DELAYS_S = (0.05, 0.25)
 
 _WRITE_ERROR_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_IOERR_WRITE)
+_HEADER_ROW_ID, _PAYLOADS_ROW_ID, _LISTS_ROW_ID = 1, 2, 3
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA secure_delete = ON;
@@ -40,12 +41,15 @@ class SavedRanking(msgspec.Struct, frozen=True):
     """The part of the ranking's age that terminals measured while they ran, up to this save."""
     terminal_id: Annotated[str, msgspec.Meta(pattern=rf"\A{api.TERMINAL_ID_PATTERN.pattern}\Z")] | None = None
 
+    def is_recent(self, other: "SavedRanking") -> bool:
+        interval_s = max(RANKING_SAVE_INTERVAL_S, RANKING_SAVE_S_PER_OFFER * len(self.ranking.offers))
+        return abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < interval_s
+
     def is_equivalent(self, other: "SavedRanking") -> bool:
         """Ignore the durations and the order, which change at every refresh. A changed end is a new revision."""
-        interval_s = max(RANKING_SAVE_INTERVAL_S, RANKING_SAVE_S_PER_OFFER * len(self.ranking.offers))
         return (
-            abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < interval_s
-            and self.measured_age_s - other.measured_age_s < interval_s
+            abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < RANKING_SAVE_INTERVAL_S
+            and self.measured_age_s - other.measured_age_s < RANKING_SAVE_INTERVAL_S
             and (self.format_version, self.terminal_id) == (other.format_version, other.terminal_id)
             and (self.ranking.store_tag, self.ranking.is_local) == (other.ranking.store_tag, other.ranking.is_local)
             and self.ranking.has_same_revision(other.ranking)
@@ -54,6 +58,10 @@ class SavedRanking(msgspec.Struct, frozen=True):
             and self.ranking.has_same_limits(other.ranking)
             and {offer.offer_id for offer in self.ranking.offers} == {offer.offer_id for offer in other.ranking.offers}
         )
+
+
+class _Payloads(msgspec.Struct):
+    by_offer_id: dict[str, str] | None
 
 
 EMPTY_RANKING = SavedRanking(api.Ranking([], None, None), 0.0)
@@ -69,6 +77,7 @@ class TerminalStateFile:
         self.error: str | None = None
         self._path = path.absolute()
         self._saved_numbers = range(0)
+        self._saved_lists: SavedRanking | None = None
         self.is_closing = False
         """Any thread may set it. No report is deferred after that."""
         self._is_writable = True
@@ -79,7 +88,7 @@ class TerminalStateFile:
             raise ConfigurationError(f"cannot open state_path {path}: {error}") from error
         try:
             self._load_state_with_retries()
-        except (OSError, sqlite3.Error, ProtocolError, TypeError, UnicodeDecodeError) as error:
+        except (OSError, sqlite3.Error, ProtocolError, TypeError, ValueError) as error:
             if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY:
                 self._connection.close()
                 raise ConfigurationError(f"state_path {path} is in use by another TerminalClient") from error
@@ -104,16 +113,16 @@ class TerminalStateFile:
                 self._connection.executescript(_SCHEMA)
             with self._connection as connection:
                 if is_ranking_saved:
-                    ranking = self.ranking
+                    ranking, lists = self.ranking, self._saved_lists
                 else:
-                    self._write_ranking(ranking)
+                    lists = self._write_ranking(ranking)
                 connection.execute("DELETE FROM reports WHERE number < ?", [numbers.start])
                 rows = ((number, encode_message(report)) for number, report in new_reports.items())
                 connection.executemany("REPLACE INTO reports VALUES (?, ?)", rows)
         except (OSError, sqlite3.Error) as error:
             self.error = f"cannot write {self._path}: {error}"
         else:
-            self.ranking, self._saved_numbers, self.error = ranking, numbers, None
+            self.ranking, self._saved_lists, self._saved_numbers, self.error = ranking, lists, numbers, None
 
     def close(self) -> None:
         self._connection.close()
@@ -125,18 +134,18 @@ class TerminalStateFile:
         sent_number = 0 if self.is_closing else self.queue.unsent_number
         return all(report.redeemed is False and number < sent_number for number, report in new_reports.items())
 
-    def _write_ranking(self, saved: SavedRanking) -> None:
-        """The payloads are large and rarely change, so they have their own row."""
-        rows: dict[int, object] = {1: replace(saved, ranking=replace(saved.ranking, payloads=None))}
-        if (saved.ranking.payloads, saved.format_version) != (
-            self.ranking.ranking.payloads,
-            self.ranking.format_version,
-        ):
-            rows[2] = saved.ranking.payloads or {}
+    def _write_ranking(self, saved: SavedRanking) -> SavedRanking:
+        """Return the record whose lists the file then has. They and the payloads are large, and have their own rows."""
+        ranking, previous, lists = saved.ranking, self.ranking, self._saved_lists
+        rows: dict[int, object] = {_HEADER_ROW_ID: replace(saved, ranking=replace(ranking.omit_lists(), payloads=None))}
+        if ranking.payloads != previous.ranking.payloads or lists is None:
+            rows[_PAYLOADS_ROW_ID] = _Payloads(ranking.payloads)
+        if lists is None or not (saved.is_recent(lists) and ranking.has_same_offers(lists.ranking)):
+            rows[_LISTS_ROW_ID], lists = replace(ranking, payloads=None), saved
         for row_id, record in rows.items():
-            self._connection.execute(
-                "REPLACE INTO terminal (rowid, state) VALUES (?, ?)", [row_id, encode_message(record)]
-            )
+            query = "REPLACE INTO terminal (rowid, state) VALUES (?, ?)"
+            self._connection.execute(query, [row_id, encode_message(record)])
+        return lists
 
     def _check_inode(self) -> bool:
         """Writes to an unlinked file succeed but are lost. A deleted file is written anew, but not a replaced one."""
@@ -146,6 +155,7 @@ class TerminalStateFile:
             self.error = f"{self._path} was replaced, so nothing is saved; delete it or restart the terminal"
         except FileNotFoundError:
             self.ranking, self._saved_numbers, self.error = EMPTY_RANKING, range(0), f"{self._path} was deleted"
+            self._saved_lists = None
             return True
         except OSError as error:
             self.error = f"cannot write {self._path}: {error}"
@@ -182,8 +192,13 @@ class TerminalStateFile:
         ]
         if bodies:
             saved, old_reports = decode_message(bodies[0], SavedRanking), extract_terminal_reports(bodies[0])
-            payloads = decode_message(bodies[1], dict[str, str]) if bodies[1:] else saved.ranking.payloads
-            self.ranking = replace(saved, ranking=replace(saved.ranking, payloads=payloads))
+            if saved.ranking.is_unchanged:
+                _, payloads, lists = bodies
+                ranking = saved.ranking.restore_omitted(decode_message(lists, api.Ranking))
+                saved = replace(
+                    saved, ranking=replace(ranking, payloads=decode_message(payloads, _Payloads).by_offer_id)
+                )
+            self.ranking = saved
         rows = self._connection.execute("SELECT number, CAST(report AS BLOB) FROM reports ORDER BY number").fetchall()
         self._saved_numbers = range(rows[0][0], rows[0][0] + len(rows)) if rows else range(0)
         reports = [decode_message(report, api.Report) for _, report in rows]
