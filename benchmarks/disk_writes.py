@@ -1,4 +1,4 @@
-"""Measures the daily disk writes of an agent and of its Python and Node.js terminals, during a launch.
+"""Measures the daily disk writes of an agent and of its Python and Node.js terminals.
 
 Each terminal has a checkout every 2 s, and reports every outcome. Payloads have 200 characters.
 Linux counts each page that a process dirties, without the file system's own journal.
@@ -50,8 +50,9 @@ for (let second = 0; ; second++) {{
 @click.option("--offers", "offer_count", type=click.IntRange(2), default=600)
 @click.option("--caps", "capped_count", type=click.IntRange(0), default=60, help="Offers with both caps.")
 @click.option("--duration", "duration_s", type=click.FloatRange(10), default=600.0)
+@click.option("--uploaders", "uploader_count", type=click.IntRange(1, 599), default=1, help="599 make it a launch.")
 @json_option
-def main(offer_count: int, capped_count: int, duration_s: float, json_path: Path | None) -> None:
+def main(offer_count: int, capped_count: int, duration_s: float, uploader_count: int, json_path: Path | None) -> None:
     commands = {f"python-{index}": [sys.executable, "-c", PYTHON_PROGRAM] for index in range(PYTHON_TERMINAL_COUNT)}
     commands["node"] = ["node", "--input-type=module", "--eval", NODE_PROGRAM]
     indexes, end_s, random_source = itertools.count(), time.time() + 7 * DAY_S, random.Random(0)
@@ -61,7 +62,9 @@ def main(offer_count: int, capped_count: int, duration_s: float, json_path: Path
         return replace(offer, payload=random_source.randbytes(100).hex(), end_s=end_s, **caps)
 
     with ExitStack() as stack:
-        _, config_path = stack.enter_context(start_launch(offer_count, duration_s + WARM_UP_S, edit_offer=edit_offer))
+        _, config_path = stack.enter_context(
+            start_launch(offer_count, duration_s + WARM_UP_S, uploader_count, edit_offer=edit_offer)
+        )
         agent, url = stack.enter_context(start_agent(config_path))
         processes = {"agent": psutil.Process(agent.pid)}
         for name, command in commands.items():

@@ -94,12 +94,19 @@ class CheckoutDriver:
 
 
 @contextmanager
-def start_launch(offer_count: int, duration_s: float, **options) -> Iterator[tuple[CheckoutDriver, Path]]:
-    """Yield the first store's `store.toml` too. Each other store uploads once within `duration_s`."""
+def start_launch(
+    offer_count: int, duration_s: float, uploader_count: int = STORE_COUNT - 1, **options
+) -> Iterator[tuple[CheckoutDriver, Path]]:
+    """Yield the first store's `store.toml` too. Each uploader, another store, uploads once within `duration_s`."""
     with tempfile.TemporaryDirectory() as name:
         chain = create_chain(Path(name) / "chain", STORE_COUNT, offer_count, replica_count=1, worker_count=1, **options)
         write_store_files(Path(name) / "stores", [chain.first_store_config])
-        load = Load(chain.admin_config.replica_urls, chain.admin_config.ca_certificate, chain.exchanges[1:], duration_s)
+        load = Load(
+            chain.admin_config.replica_urls,
+            chain.admin_config.ca_certificate,
+            chain.exchanges[1 : 1 + uploader_count],
+            duration_s,
+        )
         with LocalCluster(chain.replica_config_paths):
             cpus = [max(os.sched_getaffinity(0))]
             uploader = multiprocessing.get_context("fork").Process(target=run_load, args=(load, cpus))

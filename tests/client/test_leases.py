@@ -292,4 +292,4 @@ def test_renewal_writes_only_the_leases_of_the_listed_offers():
     balances.accept_view(Catalogue(offers[:10]), None, 1, 0.0)
     run_step(balances, saved, step)
     run_step(balances, unsaved := Records(), Step(10, 1.0, 1.0))
-    assert unsaved.change_count == 1 and len(unsaved.decode_section(Section.LEASES, tuple[int, bytes])[1]) == 400
+    assert unsaved.change_count == 1 and len(unsaved.decode_section(Section.LEASES, list)[1][1]) == 80

@@ -13,9 +13,9 @@ from fedbandit.client.storage.records import Records, Section, Table
 from fedbandit.protocol.codec import decode_message
 
 RETAINED_DAY_COUNT = 35
-CHUNK_COUNT_LIMIT = 32
+CHUNK_COUNT_LIMIT = 16
 """A snapshot rewrites the last chunk."""
-MAX_CHUNK_COUNT = 8_192
+MAX_CHUNK_COUNT = 16_384
 MAX_EVICTED_COUNT = 2
 """For each new chunk. A longer eviction would show in the duration of a step."""
 _ROW_IDS = range(Section.FIRST_COUNT_CHUNK, Section.FIRST_COUNT_CHUNK + MAX_CHUNK_COUNT)

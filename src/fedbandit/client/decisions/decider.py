@@ -45,8 +45,10 @@ from fedbandit.protocol.view import ViewVersion
 MIN_OUTCOME_WINDOW_REAL_S = 0.1
 """Gives an immediate outcome the time to be reported when an offer's window is 0."""
 LEARNER_SAVE_INTERVAL_REAL_S = 60.0
-LEARNER_SAVE_REAL_S_PER_OFFER, MAX_LEARNER_SAVE_REAL_S = 1.0, 900.0
+LEARNER_SAVE_REAL_S_PER_OFFER, MAX_LEARNER_SAVE_REAL_S = 3.0, 1_800.0
 """A larger learner is saved less often, which bounds the bytes written. A restart replays the decisions since then."""
+TOTALS_MERGE_INTERVAL_REAL_S = 120.0
+"""Each snapshot rewrites the counts since the last merge, and each merge those of the whole day."""
 # Looking up an enum's member takes 2% of a decision.
 _RECORDED, _UNKNOWN = OutcomeResult.RECORDED, OutcomeResult.UNKNOWN
 
@@ -81,7 +83,7 @@ class Decider:
         "_lock",
         "_max_window_s",
         "_min_window_s",
-        "_next_learner_save_s",
+        "_next_learner_save_s", "_next_totals_merge_s",
         "_offer_codes",
         "_offers",
         "_open",
@@ -141,7 +143,7 @@ class Decider:
         self.recall_version: ViewVersion | None = None
         self._latest_catalogue: LatestCatalogue | None = None
         self._min_window_s = MIN_OUTCOME_WINDOW_REAL_S * timeline.clock.scale
-        self._next_learner_save_s = -math.inf
+        self._next_learner_save_s = self._next_totals_merge_s = -math.inf
         self._saved_plan = b""
         learner_state = saved.decode_section(Section.LEARNER, bytes)
         self._learner = StoreLearner.load(learner_state) if learner_state else StoreLearner(timeline.get_campaign_s())
@@ -437,10 +439,12 @@ class Decider:
                 self._open.evict_blocks(now_s, unsaved, self._timeline.excess_s)
                 unsaved.put_section(Section.LEARNER, self._learner.dump())
                 self._open.mark_learner_saved(unsaved)
-                self._open.totals.merge_recent(unsaved)
                 self._timeline.save_state(unsaved)
                 interval_s = min(self.learner_offer_count * LEARNER_SAVE_REAL_S_PER_OFFER, MAX_LEARNER_SAVE_REAL_S)
                 self._next_learner_save_s = now_s + max(interval_s, LEARNER_SAVE_INTERVAL_REAL_S) * scale
+            if now_s >= self._next_totals_merge_s:
+                self._open.totals.merge_recent(unsaved)
+                self._next_totals_merge_s = now_s + TOTALS_MERGE_INTERVAL_REAL_S * scale
             self._offer_codes.save_state(unsaved)
             self._kept.save_state(unsaved)
             self._last_checkouts.save_state(unsaved)

@@ -14,6 +14,7 @@ Invariants:
 import logging
 import math
 import secrets
+import zlib
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
@@ -45,9 +46,10 @@ MAX_REFUNDABLE_COUNT = 10_000
 BURST_LEASE_COUNT = 8
 """A burst is enough checkouts between two renewals to use up so many leases."""
 
-_LEASE_NAMES = ["reserve", "private_limit", "shared_limit", "planned_count", "listed_s"]
+_LEASE_NAMES = ["reserve", "shared_limit", "planned_count", "listed_s"]
 _LEASE_ROW = np.dtype([(name, ROW[name]) for name in _LEASE_NAMES])
-"""Of each listed offer. A renewal writes only these, which replace those of the `QuotaRecord`."""
+"""Of each listed offer. A renewal writes only these and `private_limit`, which replace those of the `QuotaRecord`.
+These are public, so they can be compressed."""
 
 
 class Step(NamedTuple):
@@ -83,10 +85,11 @@ class QuotaBalances(QuotaTable):
         record = saved.decode_section(Section.QUOTAS, QuotaRecord)
         super().__init__(record, count_redemptions)
         rows = self._rows
-        self.generation, leases = saved.decode_section(Section.LEASES, tuple[int, bytes]) or (1, None)
+        self.generation, leases = saved.decode_section(Section.LEASES, tuple[int, tuple[bytes, bytes]]) or (1, None)
         self._new_generation, self._generation_end_s = self.generation, -math.inf
         if leases is not None:
-            rows[_LEASE_NAMES][rows["is_listed"]] = np.frombuffer(leases, _LEASE_ROW)
+            rows[_LEASE_NAMES][rows["is_listed"]] = np.frombuffer(zlib.decompress(leases[0]), _LEASE_ROW)
+            rows["private_limit"][rows["is_listed"]] = np.frombuffer(leases[1], ROW["private_limit"])
         rows["durable_shared_limit"] = rows["step_shared_count"] = rows["shared_limit"]
         rows["step_planned_count"] = rows["planned_count"]
         self._planned_counts = dict(zip(self._offer_ids, rows["planned_count"].tolist(), strict=True))
@@ -247,7 +250,8 @@ class QuotaBalances(QuotaTable):
             unsaved.put_section(Section.QUOTAS, QuotaRecord(self._new_holder_id, self.cursor, *columns))
         if checkout_count and (is_active & (quotas > 0)).any() and step.real_s >= self._generation_end_s:
             self._new_generation, self._generation_end_s = self.generation + 1, step.real_s + GENERATION_REAL_S
-        leases = pending[pending["is_listed"]][_LEASE_NAMES].astype(_LEASE_ROW).tobytes()
+        listed = pending[pending["is_listed"]]
+        leases = zlib.compress(listed[_LEASE_NAMES].astype(_LEASE_ROW).tobytes(), 1), listed["private_limit"].tobytes()
         unsaved.put_section(Section.LEASES, (self._new_generation, leases))
         has_other_offers = not self._unchanged_s[0] <= campaign_s < self._unchanged_s[1]
         self.may_unblock_many |= self._has_changes or has_other_offers or bool((rows["reserve"] < old_reserves).any())
