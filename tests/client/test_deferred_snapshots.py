@@ -113,7 +113,7 @@ def test_outcome_counts_as_written_once_the_journal_has_it(tmp_path, monkeypatch
     assert len(times_s["commit"]) == commit_count
 
 
-@pytest.mark.parametrize(("offer_count", "expected_count"), [(3, 5), (200, 2)])
+@pytest.mark.parametrize(("offer_count", "expected_count"), [(3, 5), (70, 2)])
 def test_larger_learner_is_saved_less_often(tmp_path, offer_count, expected_count):
     store, times_s = create_store(tmp_path, offer_count)
     serve_steadily(store, 290)

@@ -222,6 +222,16 @@ def test_no_increment_lacks_the_redemptions_of_a_terminal_that_stays_cut_off(tmp
     assert (list_values(store), store.status.last_error) == ([[(4, 4)]], None)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent cannot tell its cut-off from its death")
+def test_no_increment_lacks_the_redemptions_of_a_temporary_terminal_that_stays_cut_off(tmp_path):
+    store, _, _ = serve_before_long_silence(tmp_path, "0123456789abcdef01234567")
+    store.skip_time(2 * DAY_S)
+    store.run_for(30)
+    store.serve_customers(4, redeemed=False)
+    store.skip_time(2 * DAY_S)
+    assert list_values(store) == []
+
+
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_temporary_terminal_that_never_returns_costs_one_increment(tmp_path, has_restart):
     store, registry, _ = serve_before_long_silence(tmp_path, "0123456789abcdef01234567")

@@ -248,7 +248,8 @@ def test_slow_ranking_arrives_while_each_part_is_in_time(agent, start_client, ad
     assert_connected(start_client(adapter_class))
 
 
-def test_terminal_reports_a_blocklist_that_its_user_may_not_read(store, start_client, monkeypatch):
+@pytest.fixture
+def other_users_terminal(store, start_client, monkeypatch):
     def stat_or_fail(path, **options):
         if path == f"{store.directory}/.":
             raise PermissionError
@@ -256,7 +257,19 @@ def test_terminal_reports_a_blocklist_that_its_user_may_not_read(store, start_cl
 
     stat = os.stat
     monkeypatch.setattr(os, "stat", stat_or_fail)
-    assert "offline decisions ignore it" in start_client(PythonAdapter).client.get_status().last_error
+    return start_client(PythonAdapter)
+
+
+def test_terminal_reports_a_blocklist_that_its_user_may_not_read(other_users_terminal):
+    assert "offline decisions ignore it" in other_users_terminal.client.get_status().last_error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may not enter the state directory")
+def test_terminal_of_another_user_obeys_the_blocklist_without_the_agent(store, agent, other_users_terminal):
+    agent.is_down = True
+    (store.directory / "blocklist.txt").write_text("\n".join(OFFER_IDS))
+    other_users_terminal.synchronize_state()
+    assert other_users_terminal.select_offer()[1] is None
 
 
 def list_report_ids(count):
