@@ -28,7 +28,7 @@ import psutil
 import uvloop
 
 from benchmarks.storm.connection import Connection, encode_request
-from benchmarks.storm.exchanges import COUNT_COST, SUM_COST
+from benchmarks.storm.exchanges import COUNT_COST, SLOT_EXPONENT, SUM_COST
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from fedbandit.cli.output import json_option, write_json
@@ -88,8 +88,13 @@ def list_offers(week: int, offer_count: int) -> list[Offer]:
     ]
 
 
+def align_to_slot(time_s: float) -> float:
+    """Return a slightly earlier time, for which `get_slot_ids` gives all stores the same slot whatever their phases."""
+    return (time_s - 600) // 2**SLOT_EXPONENT * 2**SLOT_EXPONENT + 600
+
+
 def get_slot_ids(store_keys: np.ndarray, time_s: float) -> np.ndarray:
-    return lottery.get_slot_ids(store_keys, time_s - 600, 12)
+    return lottery.get_slot_ids(store_keys, time_s - 600, SLOT_EXPONENT)
 
 
 def build_increment(store_id: str, sequence: int, offers: Sequence[Offer], time_s: float) -> Increment:

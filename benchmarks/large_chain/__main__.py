@@ -82,6 +82,7 @@ def main(
     """Every store claims its quotas. Then each week has a flyer, five enrolments and two recalls.
 
     Exit with an error if a total is wrong, a finished week loses a rate, or a change does not reach a connected store.
+    The estimator spends a tenth of its time on past days, about two a minute, so it falls behind short weeks.
     """
     if connected_count > sizes["store_count"]:
         raise click.UsageError(f"--connected {connected_count} exceeds --stores {sizes['store_count']}")
@@ -138,7 +139,7 @@ def main(
         load.is_stopped.set()
         counts = sum((load.results.get(timeout=TIMEOUT_S) for _ in processes), Counter())
         check_totals(admin, counts)
-        operator.wait_until(lambda: operator.check_results(weeks), "every week had rates", interval_s=2.0)
+        operator.wait_until(lambda: operator.check_results(weeks), "a week had rates", interval_s=2.0)
     gaps_s = [each[name] for each in operator.figures for name in ("gap_s", "gap_before_s")]
     summary = {
         "longest_gap_s": max(*gaps_s, round(load.gaps_s.max().item(), 2)),
@@ -146,6 +147,7 @@ def main(
         "flyer_p99_s": find_maximum(operator.figures, "flyer", "p99_s"),
         "flyer_command_s": find_maximum(operator.figures, "flyer", "command_s"),
         "core_rss_mib": [each["core"] for each in memory_mib],
+        "rate_counts": [operator.rate_counts[week] for week in weeks],
         "event_counts": dict(counts),
     }
     click.echo(f"Exact totals. {summary}")

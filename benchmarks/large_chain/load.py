@@ -15,7 +15,7 @@ import numpy as np
 
 from benchmarks.large_chain.stores import HOLD, Link, ProtocolStore
 from benchmarks.large_chain.workload import Workload, get_store_id
-from benchmarks.rotation import STANDING_OFFER, build_increment, get_slot_ids
+from benchmarks.rotation import STANDING_OFFER, align_to_slot, build_increment, get_slot_ids
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.enrolment import AdminConfig
 from fedbandit.learning.view import demand as lottery
@@ -127,10 +127,15 @@ class Load:
         indexes, share = np.array(list(stores)), self.uploads_per_week / 7 / workload.store_count
         keys = np.array([lottery.compute_store_key(each.store_id) for each in stores.values()], np.uint64)
         while not self.is_stopped.is_set():
-            time_s, start_s = clock.get_time_s(), time.monotonic()
+            day_s, start_s = clock.get_time_s() // DAY_S * DAY_S, time.monotonic()
+            time_s = align_to_slot(day_s)
             offers = [x for x in (await asyncio.to_thread(admin.get_catalogue)).offers if x.payload and not x.is_paused]
             panel = indexes[lottery.draw_panel_numbers(keys, get_slot_ids(keys, time_s)) < share].tolist()
-            delays_s = iter(np.linspace(0.0, clock.to_real_s(DAY_S), len(panel), endpoint=False).tolist())
+            delays_s = iter(
+                np.linspace(
+                    0.0, clock.to_real_s(day_s + DAY_S - clock.get_time_s()), len(panel), endpoint=False
+                ).tolist()
+            )
 
             async def upload_in_turn(index: int, link: Link, day=(time_s, start_s, offers, delays_s)) -> None:
                 time_s, start_s, offers, delays_s = day
@@ -140,7 +145,7 @@ class Load:
                 await self._upload_increment(stores[index], link, served, time_s, is_masked=bool(index // 7 % 2))
 
             await self._run_pool(panel, upload_in_turn)
-            await asyncio.sleep(start_s + clock.to_real_s(DAY_S) - time.monotonic())
+            await asyncio.sleep(clock.to_real_s(day_s + DAY_S - clock.get_time_s()) + POLL_INTERVAL_S)
 
     async def _upload_increment(
         self, store: ProtocolStore, link: Link, offers: Sequence[Offer], time_s: float, *, is_masked: bool

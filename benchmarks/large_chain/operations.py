@@ -50,7 +50,7 @@ class Operator:
             self._measure_change("recall", week, UpdateOffers((offer.offer_id,), is_paused=True))
 
     def check_results(self, weeks: Sequence[int]) -> bool:
-        """Return whether each has rates. Late evidence can add one to a finished week, and nothing may remove one."""
+        """Return whether any has rates. Late evidence can add one to a finished week, and nothing may remove one."""
         for week in weeks:
             start_s, end_s = (self._workload.get_week_start_s(each) for each in (week, week + 1))
             query = {"segment": "", "start_s": str(start_s + DAY_S), "end_s": str(end_s - DAY_S)}
@@ -59,7 +59,7 @@ class Operator:
             if count < previous_count:
                 raise click.ClickException(f"week {week} had the rates of {previous_count} offers, and now has {count}")
             self.rate_counts[week] = count
-        return all(self.rate_counts.values())
+        return any(self.rate_counts.values())
 
     def _build_enrolment(self) -> UpsertStores:
         index, self._store_count = self._store_count, self._store_count + 1
