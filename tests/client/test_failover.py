@@ -3,7 +3,13 @@ import random
 import numpy as np
 import pytest
 
-from fedbandit.client.sync.failover import MAX_TIMEOUT_S, MIN_SUBSTITUTE_REPLY_COUNT, Failover
+from fedbandit.client.sync.failover import (
+    MAX_BACKOFF_S,
+    MAX_TIMEOUT_S,
+    MIN_SUBSTITUTE_REPLY_COUNT,
+    Failover,
+    FailureScope,
+)
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import REPLICA_URLS
 
@@ -70,3 +76,38 @@ def test_returns_to_a_url_that_stays_down_become_rarer():
             failover.record_failure(0.0, 0.0)
         failover.record_success(0.0)
     assert return_indexes == [0, 2, 6, 14, 22]
+
+
+def list_attempt_times_s(failover, get_failure, duration_s):
+    """Return for each URL the starts of its attempts during an outage. `get_failure` gives a duration and a scope."""
+    times_s, time_s = {url: [] for url in failover.list_urls()}, 0.0
+    while time_s < duration_s:
+        times_s[failover.replica_url].append(time_s)
+        attempt_s, scope = get_failure(failover)
+        time_s += attempt_s + failover.record_failure(attempt_s, 0.0, scope)
+    return times_s
+
+
+@pytest.mark.parametrize("url_count", [1, 3, 8])
+@pytest.mark.parametrize("attempt_s", [0.0, 10.0, 20.0])
+def test_store_notices_its_link_within_30_s_after_a_long_outage(url_count, attempt_s):
+    failover = Failover([f"https://replica-{index}" for index in range(url_count)], random.Random(0), 1.0)
+    times_s = list_attempt_times_s(failover, lambda _: (attempt_s, FailureScope.LINK), DAY_S)
+    assert max(np.diff(sorted(np.concatenate(list(times_s.values()))))) < 25
+
+
+@pytest.mark.parametrize("url_count", [1, 3, 8])
+def test_unavailable_servers_do_not_delay_the_attempts_to_the_others(url_count):
+    source = random.Random(url_count)
+    failover = Failover([f"https://replica-{index}" for index in range(url_count)], source, 1.0)
+    scopes = FailureScope.LINK, FailureScope.SERVER
+    times_s = list_attempt_times_s(failover, lambda _: (source.uniform(0, 1), source.choice(scopes)), DAY_S)
+    assert max(max(np.diff(each)) for each in times_s.values()) <= MAX_BACKOFF_S
+
+
+def test_store_returns_to_its_configured_urls_when_the_list_is_reset():
+    failover, balancer_url = create_failover(), "https://balancer"
+    configured_urls = failover.list_urls()
+    failover.set_learned_urls([balancer_url])
+    failover.set_learned_urls([], source_url=balancer_url)
+    assert failover.list_urls() == [*configured_urls, balancer_url]

@@ -148,3 +148,13 @@ def test_extra_attempt_that_only_connects_does_not_extend_the_timeout():
     request.record_progress(list(request.attempts)[2], Stage.SENDING, 1.25, is_measurement=True)
     with pytest.raises(TimeoutError):
         request.check_timers(1.3)
+
+
+@pytest.mark.parametrize(("is_handshake_done", "expected_timeout_s"), [(False, 1), (True, 51)])
+def test_large_body_lengthens_the_timeout_only_after_the_handshake(is_handshake_done, expected_timeout_s):
+    options = {"link_times": LinkTimes(), "timeout_s": 1.0, "is_held": False, "now_s": 0.0, "transmission_s": 50.0}
+    request = HedgedRequest(first := FakeAttempt("a"), FakeAttempt, spare_urls=[], **options)
+    request.record_progress(first, Stage.SENDING, 0.0, is_measurement=True)
+    if is_handshake_done:
+        request.record_progress(first, Stage.SENDING, 0.0)
+    assert request.check_timers(0.0) == expected_timeout_s

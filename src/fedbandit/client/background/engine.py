@@ -24,6 +24,7 @@ from fedbandit.client.background.status import build_status
 from fedbandit.client.http.transport import TransportError
 from fedbandit.client.results import SaveProgress, StoreStatus
 from fedbandit.client.sync.exchanger import Result
+from fedbandit.client.sync.failover import FailureScope
 from fedbandit.privacy.padding import find_next_slot_s, pad_running_time
 from fedbandit.protocol.messages import RESERVE_PATH
 
@@ -194,7 +195,7 @@ class Engine:
     def _handle_result(self, result: Result, now_s: float) -> None:
         request = result.request
         if isinstance(result.reply, TransportError):
-            self.store.synchronizer.handle_failure(request, str(result.reply), now_s)
+            self.store.synchronizer.handle_failure(request, str(result.reply), now_s, FailureScope.LINK)
             return
         (status, body), change_count = result.reply, self.store.unsaved.change_count
         receiver = self.store.synchronizer.receiver

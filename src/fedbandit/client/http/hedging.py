@@ -80,15 +80,20 @@ class HedgedRequest(Generic[AttemptT]):
         timeout_s: float,
         is_held: bool,
         now_s: float,
+        transmission_s: float = 0.0,
     ) -> None:
-        """If `is_held`, the replica may delay its reply on purpose, so only the earlier stages are hedged."""
+        """If `is_held`, the replica may delay its reply on purpose, so only the earlier stages are hedged.
+
+        `transmission_s` is added to `timeout_s` once an attempt has finished its handshakes, because the kernel buffers
+        the request, so that its transmission shows no progress.
+        """
         self.attempts = {first_attempt: (Stage.CONNECTING, now_s)}
         """Oldest first, each with its stage and the time of its last progress."""
         self.was_sent = False
         self._start_attempt = start_attempt
         self._spare_urls = spare_urls[:MAX_HEDGE_COUNT]
         self._link_times = link_times
-        self._timeout_s = timeout_s
+        self._timeout_s, self._sending_timeout_s = timeout_s, timeout_s + transmission_s
         self._is_held = is_held
         self._hedge_count = self._heartbeat_count = 0
         self._extra_starts_s: dict[AttemptT, float] = {}
@@ -102,6 +107,8 @@ class HedgedRequest(Generic[AttemptT]):
             self._handshake_starts_s[attempt] = now_s
         elif stage is Stage.WAITING and attempt in self._handshake_starts_s:
             self._link_times.handshake_s = now_s - self._handshake_starts_s.pop(attempt)
+        if stage >= Stage.SENDING and not is_measurement:
+            self._timeout_s = self._sending_timeout_s
         self.attempts[attempt] = (stage, now_s)
         self.was_sent |= stage >= Stage.WAITING
         if stage >= Stage.WAITING or attempt not in self._extra_starts_s:  # A gateway can connect without its link.

@@ -32,6 +32,8 @@ RESOLUTION_POLL_INTERVAL_S = 0.005
 MIN_BYTES_PER_S = 2_000
 """A reply fails if it is slower than this on average, after `REPLY_TIMEOUT_COUNT` timeouts for retransmissions."""
 REPLY_TIMEOUT_COUNT = 5
+MAX_TRANSMISSION_TIMEOUT_COUNT = 16
+"""Bounds the wait for a server that hangs during a large request. On a slow link, failures raise the timeout."""
 HEARTBEAT_REPLY = (102, b"")
 """The request is still held."""
 _HEARTBEATS_PATTERN = re.compile(
@@ -207,10 +209,10 @@ class HttpsTransport:
             start_attempt,
             spare_urls=order_spare_urls(self._hedge_urls, first_attempt.replica_url),
             link_times=self._link_times,
-            # The kernel buffers a request, so its transmission is part of the wait for the reply.
-            timeout_s=timeout_s + len(body) / MIN_BYTES_PER_S / 4,
+            timeout_s=timeout_s,
             is_held=is_held,
             now_s=time.monotonic(),
+            transmission_s=min(len(body) / MIN_BYTES_PER_S / 4, MAX_TRANSMISSION_TIMEOUT_COUNT * timeout_s),
         )
         with closing(request):
             while True:

@@ -5,6 +5,7 @@ Invariant: the URL that delivered the last view and those of store.toml stay in 
 outdated, and the next view corrects it.
 """
 
+import enum
 import hashlib
 import random
 from collections.abc import Sequence
@@ -20,8 +21,10 @@ SHORT_OUTAGE_BACKOFF_S = 4.0
 LONG_OUTAGE_BACKOFF_CAMPAIGN_S = 600.0
 MAX_BACKOFF_S = 90.0
 """Uploads must resume within 120 s after a fault ends."""
-MIN_LONGEST_BACKOFF_S = 60.0
-"""At `MAX_BACKOFF_S`, the remaining jitter spreads stores enough, and more would only add attempts."""
+MAX_LINK_RETRY_INTERVAL_S = 20.0
+"""Between the starts of attempts that get no reply. A recall must arrive within 30 s after the link returns."""
+MIN_LONGEST_BACKOFF_SHARE = 2 / 3
+"""Of the longest backoff. The remaining jitter spreads stores enough, and more would only add attempts."""
 BACKOFF_PER_OUTAGE_S = 1 / 16
 """The backoff limit grows with the outage, which bounds the traffic of a day of refusals."""
 MIN_SUBSTITUTE_REPLY_COUNT = 2
@@ -29,6 +32,17 @@ MIN_SUBSTITUTE_REPLY_COUNT = 2
 MAX_SUBSTITUTE_REPLY_COUNT = 8
 MAX_LEARNED_URL_COUNT = 3
 _MAX_DOUBLING_COUNT = 20
+
+
+class FailureScope(enum.Enum):
+    """What a failure suggests about the next attempt."""
+
+    LINK = enum.auto()
+    """No reply arrived, and the store's link can return at any time."""
+    SERVER = enum.auto()
+    """This server is unavailable, and another one may serve."""
+    CLUSTER = enum.auto()
+    """Every server would answer the same."""
 
 
 def select_learned_urls(store_urls: bytes, store_id: str) -> list[str]:
@@ -93,8 +107,9 @@ class Failover:
         return url in self._configured_urls
 
     def set_learned_urls(self, urls: Sequence[str], source_url: str = "") -> None:
-        """`source_url` delivered `urls`. It is empty for a URL of store.toml."""
-        preferred_urls = tuple(dict.fromkeys(filter(None, (*urls, source_url, *self._configured_urls))))
+        """`source_url` delivered `urls`. It is empty for a URL of store.toml, and never first, or it would stay."""
+        ordered_urls = (*urls, source_url, *self._configured_urls) if urls else (*self._configured_urls, source_url)
+        preferred_urls = tuple(dict.fromkeys(filter(None, ordered_urls)))
         self._learned_urls = urls
         if preferred_urls != self._preferred_urls:
             self._preferred_urls, self._replica_urls = preferred_urls, list(preferred_urls)
@@ -112,13 +127,17 @@ class Failover:
             self._replica_urls = list(self._preferred_urls)
         self.reset_backoff()
 
-    def record_failure(self, duration_s: float, retry_after_s: float) -> float:
+    def record_failure(
+        self, duration_s: float, retry_after_s: float, scope: FailureScope = FailureScope.CLUSTER
+    ) -> float:
         """Move to the next replica, and return the delay before the next attempt, with jitter."""
         self._slow_failure_count += duration_s >= self.timeout_s
         self._replica_urls.append(self._replica_urls.pop(0))
-        limit_s = self.get_backoff_limit_s(self._outage_s)
+        longest_s = self._get_longest_backoff_s(duration_s, scope)
+        limit_s = min(longest_s, self.get_backoff_limit_s(self._outage_s))
         limit_s = min(limit_s, FIRST_BACKOFF_S * 2 ** min(self.failure_count, _MAX_DOUBLING_COUNT))
-        delay_s = self._random_source.uniform(MIN_LONGEST_BACKOFF_S if limit_s == MAX_BACKOFF_S else 0, limit_s)
+        is_longest = limit_s == longest_s > SHORT_OUTAGE_BACKOFF_S
+        delay_s = self._random_source.uniform(MIN_LONGEST_BACKOFF_SHARE * limit_s if is_longest else 0, limit_s)
         if self.failure_count + 1 >= len(self._replica_urls):  # Retry-After applies to one replica only.
             delay_s += retry_after_s * self._random_source.uniform(1, 1.5)
         self.failure_count += 1
@@ -131,3 +150,11 @@ class Failover:
     def reset_backoff(self) -> None:
         self.failure_count = self._slow_failure_count = 0
         self._outage_s = 0.0
+
+    def _get_longest_backoff_s(self, duration_s: float, scope: FailureScope) -> float:
+        if scope is FailureScope.CLUSTER:
+            return MAX_BACKOFF_S
+        interval_s = MAX_BACKOFF_S / len(self._replica_urls)  # Every URL gets an attempt within `MAX_BACKOFF_S`.
+        if scope is FailureScope.LINK:
+            interval_s = min(interval_s, MAX_LINK_RETRY_INTERVAL_S)
+        return max(SHORT_OUTAGE_BACKOFF_S, interval_s - duration_s)

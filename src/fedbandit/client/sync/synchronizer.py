@@ -22,7 +22,7 @@ from fedbandit.client.offers.withholding import is_restriction
 from fedbandit.client.quotas.store_quotas import StoreQuotas
 from fedbandit.client.storage.records import Records, Section
 from fedbandit.client.sync.download_schedule import DownloadSchedule
-from fedbandit.client.sync.failover import MAX_BACKOFF_S, Failover, select_learned_urls
+from fedbandit.client.sync.failover import MAX_BACKOFF_S, Failover, FailureScope, select_learned_urls
 from fedbandit.client.sync.uploader import Uploader
 from fedbandit.client.timeline import Timeline
 from fedbandit.protocol import messages
@@ -205,17 +205,23 @@ class Synchronizer:
             else:
                 self._handle_upload_reply(request, request.sealed, decode_message(body, messages.UploadReply), now_s)
         except (ProtocolError, StorageError) as error:
-            self.handle_failure(request, str(error), now_s)
+            # A malformed refusal comes from a proxy, or from another service at an old URL.
+            scope = FailureScope.CLUSTER if status == HTTPStatus.OK else FailureScope.SERVER
+            self.handle_failure(request, str(error), now_s, scope)
         else:
             self._failover.record_success(
                 self._timeline.clock.to_real_s(now_s - request.sent_s - held_s) - request.hold_s
             )
 
-    def handle_failure(self, request: Request, reason: str, now_s: float, retry_after_real_s: float = 0.0) -> None:
+    def handle_failure(
+        self, request: Request, reason: str, now_s: float, scope: FailureScope, retry_after_real_s: float = 0.0
+    ) -> None:
         clock = self._timeline.clock
         if request.download_hold is not None:
             self.schedule.record_lost_hold(clock.to_real_s(now_s - request.sent_s))
-        delay_real_s = self._failover.record_failure(self._measure_duration_s(request, now_s), retry_after_real_s)
+        delay_real_s = self._failover.record_failure(
+            self._measure_duration_s(request, now_s), retry_after_real_s, scope
+        )
         self._backoff_end_s = now_s + delay_real_s * clock.scale
         self.is_online = False
         self._report_error(request, reason)
@@ -338,7 +344,9 @@ class Synchronizer:
         retry_after_s = min(refusal.retry_after_s or 0.0, MAX_RETRY_AFTER_S)
         if sealed is None or refusal.version is None or refusal.ledger is None:
             self.schedule.record_heartbeat()  # Like one, a refusal shows that no proxy has ended the hold.
-            self.handle_failure(request, reason, now_s, retry_after_s)
+            is_local = refusal.code.http_status == HTTPStatus.SERVICE_UNAVAILABLE
+            scope = FailureScope.SERVER if is_local else FailureScope.CLUSTER
+            self.handle_failure(request, reason, now_s, scope, retry_after_s)
             return
         self._observe_ledger(refusal.version, refusal.ledger)
         if refusal.code in _FINAL_CODES:
@@ -357,11 +365,11 @@ class Synchronizer:
                 else None
             )
         elif refusal.code is RefusalCode.TOO_EARLY:
-            self.handle_failure(request, reason, now_s)
+            self.handle_failure(request, reason, now_s, FailureScope.CLUSTER)
             self._next_upload_s = now_s + retry_after_s
         else:
             self._uploader.revoke_grant()
-            self.handle_failure(request, reason, now_s, retry_after_s)
+            self.handle_failure(request, reason, now_s, FailureScope.CLUSTER, retry_after_s)
 
     def _refuse_increment(self, sealed: SealedIncrement, reason: str, now_s: float) -> None:
         self._uploader.refuse_increment(sealed, reason[:MAX_ERROR_LENGTH], now_s)
