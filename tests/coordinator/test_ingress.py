@@ -12,10 +12,12 @@ import ssl
 import typing
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 
-from fedbandit.coordinator.admin.schema import METRICS_PATH
+from fedbandit.coordinator.admin.schema import CHANGES_PATH, METRICS_PATH, ChangeRequest
 from fedbandit.coordinator.admin.tokens import derive_token
+from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.coordinator.service import Coordinator
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import compute_digest
@@ -37,9 +39,15 @@ from fedbandit.server.channel import Channel
 from fedbandit.server.children import run_child
 from fedbandit.server.config import load_replica_config
 from fedbandit.server.http import hash_token
-from fedbandit.server.ingress import MAX_REQUESTS_PER_TOKEN, WORKER_NAME, Heartbeat, IngressSettings
+from fedbandit.server.ingress import (
+    MAX_AUTHORIZED_BODY_BYTES,
+    MAX_REQUESTS_PER_TOKEN,
+    WORKER_NAME,
+    Heartbeat,
+    IngressSettings,
+)
 from fedbandit.server.local_cluster import ClusterError, LocalCluster
-from tests.coordinator.harness import seal_increment
+from tests.coordinator.harness import CATALOGUE, seal_increment
 from tests.coordinator.live import ReplicaClient, create_test_deployment
 from tests.waiting import wait_until
 
@@ -98,13 +106,48 @@ def test_malformed_body_is_refused(client, path, body, expected_message):
     ("method", "headers", "expected_code", "expected_message"),
     [
         ("POST", {"Content-Length": str(MAX_REQUEST_BYTES + 1)}, RefusalCode.TOO_LARGE, "the limit is 131072"),
-        ("POST", {"Transfer-Encoding": "chunked"}, RefusalCode.MALFORMED, "Content-Length"),
         ("GET", {}, RefusalCode.MALFORMED, "takes POST"),
     ],
 )
 def test_request_is_refused_before_its_body_arrives(client, method, headers, expected_code, expected_message):
     response = client.send(method, RESERVE_PATH, None, client.get_headers("store-0") | headers)
     check_refusal(client, response, expected_code, expected_message)
+
+
+def send_chunks(client, path, body, headers):
+    """`http.client` sends an iterable as chunks. A server that refuses the request stops reading them."""
+    chunks = [body[start : start + 50_000] for start in range(0, len(body), 50_000)]
+    with client.connect() as connection:
+        with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+            connection.request("POST", path, chunks, headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def test_store_can_send_a_chunked_body_up_to_the_limit(client):
+    client.download("store-0")
+    headers, body = client.get_headers("store-0"), encode_message(ViewRequest("store-0", KnownSections()))
+    assert send_chunks(client, VIEW_PATH, body, headers)[0] == 200
+    check_refusal(client, send_chunks(client, VIEW_PATH, bytes(MAX_REQUEST_BYTES), headers), RefusalCode.MALFORMED, "")
+    response = send_chunks(client, VIEW_PATH, bytes(MAX_REQUEST_BYTES + 1), headers)
+    check_refusal(client, response, RefusalCode.TOO_LARGE, "the limit is 131072")
+
+
+@pytest.mark.parametrize(
+    ("length", "is_admin", "expected_status"),
+    [
+        (1_000, True, 200),
+        (MAX_REQUEST_BYTES + 1, False, 401),
+        (MAX_AUTHORIZED_BODY_BYTES, True, 200),
+        (MAX_AUTHORIZED_BODY_BYTES + 1, True, 413),
+    ],
+)
+def test_operator_can_send_a_chunked_body_up_to_the_limit(client, length, is_admin, expected_status):
+    client.download("store-0")
+    change = UpdateOffers((CATALOGUE.offers[0].offer_id,), is_paused=True)
+    body = msgspec.json.encode(ChangeRequest("chunked", change, is_dry_run=True)).rjust(length)
+    headers = {"Authorization": f"Bearer {client.deployment.admin_config.token if is_admin else 'wrong'}"}
+    assert send_chunks(client, CHANGES_PATH, body, headers)[0] == expected_status
 
 
 @pytest.mark.parametrize("token_kind", ["none", "empty", "unknown", "other-store", "admin", "not-ascii"])

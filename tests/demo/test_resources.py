@@ -1,11 +1,11 @@
 import pytest
 
+from fedbandit.protocol.cgroups import count_available_cores
 from fedbandit.simulation.fleet.resources import (
     GIB,
     CapacityError,
     Resource,
     check_capacity,
-    count_available_cores,
     count_available_tasks,
     measure_available_memory_bytes,
 )

@@ -42,7 +42,8 @@ def check_draining(servers, index, client):
         os.kill(servers.get_pid(index), signal.SIGTERM)
         for connection in connections:
             response = connection.getresponse()
-            assert response.will_close and "stopping" in decode_message(response.read(), Refusal).message
+            refusal = decode_message(response.read(), Refusal)
+            assert response.will_close and "stopping" in refusal.message and refusal.retry_after_s
         assert time.monotonic() - start_s > 0.9 * STORE_COUNT / DRAINED_HOLDS_PER_S
     assert wait_until(servers.list_exited_replicas) == [index] and servers._processes[index].returncode == 0
     servers.kill_replica(index)

@@ -1,7 +1,11 @@
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
+from msgspec.structs import replace
+
+from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import FREE_PORT_RANGE, find_free_ports
+from tests.coordinator.live import create_test_deployment
 
 
 def test_unbound_ports_are_not_returned_twice():
@@ -10,3 +14,10 @@ def test_unbound_ports_are_not_returned_twice():
         ports = set(executor.map(find_free_ports, [1] * 400))
     assert len(ports) == 400
     assert ports <= set(FREE_PORT_RANGE)
+
+
+def test_default_worker_count_follows_the_cpu_quota(tmp_path, monkeypatch):
+    config = load_replica_config(create_test_deployment(tmp_path).replica_config_paths[0])
+    monkeypatch.setattr("os.sched_getaffinity", lambda pid: range(64))
+    monkeypatch.setattr("fedbandit.server.config.count_available_cores", lambda: 2.5)
+    assert replace(config, worker_count=None).get_worker_count() == 2

@@ -77,7 +77,7 @@ def test_admission_starts_earlier_only_while_the_core_uses_its_cpu():
     core = SimpleNamespace(
         get_queue_share=lambda: 0.9, get_held_count=lambda: 0, get_queued_count=lambda: 0, read_core_cpu_s=lambda: 0.0
     )
-    core.get_queued_weight = core.get_queued_count
+    core.get_queued_weight, core.is_closing = core.get_queued_count, False
     with socket.create_server(("127.0.0.1", 0)) as listener:
         for core.read_core_cpu_s, is_limiting in ((lambda: 0.0, False), (time.monotonic, True)):
             admission = AdmissionControl(listener, core)

@@ -1,7 +1,7 @@
 """The file `replica.toml`: all that one replica needs."""
 
 import ipaddress
-import os
+import math
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -10,6 +10,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from fedbandit.protocol.aggregation import AggregatorConnection
+from fedbandit.protocol.cgroups import count_available_cores
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.limits import Seconds
@@ -101,7 +102,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         return GroupCommit(log, machine, self.name, self.min_snapshot_interval_bytes, quorum_timeout_s)
 
     def get_worker_count(self) -> int:
-        return self.worker_count or max(1, min(len(os.sched_getaffinity(0)) - 1, MAX_DEFAULT_WORKER_COUNT))
+        return self.worker_count or max(1, min(math.ceil(count_available_cores()) - 1, MAX_DEFAULT_WORKER_COUNT))
 
 
 def load_replica_config(path: Path) -> ReplicaConfig:

@@ -30,6 +30,7 @@ from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 from fedbandit.server import tls_relay
 from fedbandit.server.overload import BACKLOG, AdmissionControl, CoreLoad, LagMeter, reduce_garbage_collection
+from fedbandit.server.request_body import BODY_TIMEOUT_S, MIN_BYTES_PER_S
 
 MAX_HEADER_BYTES = 16 * 1024
 HEADER_TIMEOUT_MS = 30_000
@@ -37,7 +38,6 @@ GRANIAN_HANDSHAKE_TIMEOUT_S = 10.0
 """It cannot be changed."""
 CIPHER_SUITES = ["TLS13_AES_128_GCM_SHA256", "TLS13_AES_256_GCM_SHA384", "TLS13_CHACHA20_POLY1305_SHA256"]
 """In the order of preference. Processors accelerate SHA-256, and the P-256 keys have 128 bits of security too."""
-BODY_TIMEOUT_S = 60.0
 BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
 ADMISSION_INTERVAL_S = 0.1
 """Between batches. Handshakes can use up the descriptors and the CPU without completing one request."""
@@ -112,26 +112,9 @@ def get_body_length(scope: Scope) -> int | None:
     return None if "transfer-encoding" in headers else int(headers.get("content-length", "").lstrip("0") or 0)
 
 
-async def read_large_body(protocol: HTTPProtocol) -> bytes | None:
-    """Return None if the connection fails, or the body does not arrive within `BODY_TIMEOUT_S`."""
-    bodies: asyncio.Queue[bytes | None] = asyncio.Queue()
-    loop = asyncio.get_running_loop()
-
-    def put_body(body: bytes | None = None) -> None:
-        loop.call_soon_threadsafe(bodies.put_nowait, body)
-
-    abort_read = protocol.read(put_body, put_body)
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await bodies.get()
-    except TimeoutError:
-        if abort_read:
-            abort_read()
-        return None
-
-
 class _Read(msgspec.Struct, gc=False):
     start_s: float
+    length: int
     abort: Callable[[], None] | None = None
 
 
@@ -161,7 +144,7 @@ class _Batcher:
                 self._lag_meter.record_end(time.monotonic() - read.start_s)
                 self._add_request(protocol, scope, body)
 
-        read = self._reads[protocol] = _Read(self._last_callback_s)
+        read = self._reads[protocol] = _Read(self._last_callback_s, length)
         self._lag_meter.record_start(read.start_s)
         read.abort = protocol.read(finish_read, functools.partial(self._abandon_read, protocol))
 
@@ -172,7 +155,7 @@ class _Batcher:
         while True:
             await asyncio.sleep(BODY_TIMEOUT_CHECK_INTERVAL_S)
             for protocol, read in self._reads.copy().items():
-                if read.start_s + BODY_TIMEOUT_S < time.monotonic():
+                if read.start_s + BODY_TIMEOUT_S + read.length / MIN_BYTES_PER_S < time.monotonic():
                     self._abandon_read(protocol)
 
     async def _control_admission(self) -> None:

@@ -52,13 +52,13 @@ from fedbandit.server.http import (
     Response,
     accepts_gzip,
     encode_final_refusal,
-    encode_json_refusal,
     encode_refusal,
     hash_token,
 )
-from fedbandit.server.https import Listener, get_body_length, read_large_body, serve_https
+from fedbandit.server.https import Listener, get_body_length, serve_https
 from fedbandit.server.refusal_page import encode_route_refusal
 from fedbandit.server.reply_stream import ReplyStream, write_response
+from fedbandit.server.request_body import BodyReader
 from fedbandit.server.request_queue import RequestQueue
 from fedbandit.server.routes import READY_PATH, build_text_response
 
@@ -84,6 +84,9 @@ MAX_DRAIN_S = 15.0
 """More holds end at a higher rate."""
 DRAIN_INTERVAL_S = 0.05
 LAST_REQUEST_TIMEOUT_S = 2.0
+"""For the stores that are still connected to finish, and again for the requests that are then open."""
+MIN_IDLE_INTERVAL_COUNT = 8
+"""They cover the delay of admission control, a handshake, and the time from a store's grant to its upload."""
 MIN_INCREMENT_BYTES = 200
 
 _RESEND_PATHS = (RESEND_PATH, RESEND_PATH.replace(PATH_PREFIX, PREVIOUS_PATH_PREFIX))
@@ -120,7 +123,7 @@ class Ingress:
         worker_count: int,
         descriptors_per_connection: int = 1,
     ) -> None:
-        self.lacks_descriptors = False
+        self.lacks_descriptors = self.is_closing = False
         self._parsers = parsers
         self._core = core
         self._worker_count = worker_count
@@ -132,7 +135,7 @@ class Ingress:
         self._unqueued_weight = 0
         """Of the forwarded requests of stores that take no heartbeats."""
         self._is_draining = asyncio.Event()
-        self._is_closed = False
+        self._is_closed = self._has_new_request = False
         self._request_counts: dict[bytes, int] = {}
         self._body_readers: set[asyncio.Task[None]] = set()
         self._refusal_counts: Counter[int] = Counter()
@@ -173,17 +176,22 @@ class Ingress:
     def get_held_count(self) -> int:
         return self._core.get_held_count() + self._downloads.count
 
-    def handle_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
+    def handle_request(
+        self, protocol: HTTPProtocol, scope: Scope, body: bytes | None, reader: BodyReader | None = None
+    ) -> None:
+        """`reader` has read the start of a chunked body, or all of it."""
         parser = self._parsers.get(scope.path)
         try:
             if self._core.get_queue_length() >= MAX_FORWARDED_COUNT + (0 if parser else RESERVED_ROUTE_COUNT):
                 raise RefusedError(_QUEUE_FULL)
-            if self._is_closed:
+            if self._is_closed or (self.is_closing and parser is None):
                 raise RefusedError(_STOPPING)
             if parser is None and scope.path == READY_PATH and self._is_draining.is_set():
                 write_response(protocol, build_text_response(503, "not ready: stopping\n"))
+            elif body is None and reader is None and get_body_length(scope) is None:
+                self._start_reading(self._read_chunked_body(protocol, scope))
             elif parser is None:
-                self._forward_unparsed(protocol, scope, body)
+                self._forward_unparsed(protocol, scope, body, reader)
             else:
                 self._forward_parsed(protocol, scope, body, parser)
         except RefusedError as error:
@@ -200,6 +208,12 @@ class Ingress:
         while self._downloads.count and time.monotonic() < deadline_s:
             self._downloads.refuse_downloads(math.ceil(rate * DRAIN_INTERVAL_S), _STOPPING_RESPONSE)
             await asyncio.sleep(DRAIN_INTERVAL_S)
+        self.is_closing, deadline_s, idle_count = True, time.monotonic() + LAST_REQUEST_TIMEOUT_S, 0
+        while idle_count < MIN_IDLE_INTERVAL_COUNT and time.monotonic() < deadline_s:
+            self._has_new_request = bool(self._request_counts)
+            await asyncio.sleep(DRAIN_INTERVAL_S)
+            self._downloads.refuse_downloads(self._downloads.count, _STOPPING_RESPONSE)
+            idle_count = 0 if self._has_new_request else idle_count + 1
         self._is_closed, deadline_s = True, time.monotonic() + LAST_REQUEST_TIMEOUT_S
         while (self._request_counts or self._core.get_queue_length()) and time.monotonic() < deadline_s:
             self._downloads.refuse_downloads(self._downloads.count, _STOPPING_RESPONSE)
@@ -214,8 +228,7 @@ class Ingress:
         if scope.method != "POST":
             raise ProtocolError(f"{scope.path} takes POST, not {scope.method}")
         if body is None:
-            _check_body_length(scope, MAX_REQUEST_BYTES)
-        assert body is not None
+            raise _build_size_error(scope, MAX_REQUEST_BYTES)
         if not (token := _parse_bearer_token(scope.headers.get("authorization", ""))):
             raise RefusedError(Refusal(RefusalCode.UNAUTHENTICATED, "the Authorization header has no bearer token"))
         count = self._request_counts.get(token_hash := hash_token(token), 0)
@@ -233,7 +246,7 @@ class Ingress:
         if is_queued and self._queue.count >= MAX_FORWARDED_COUNT:
             raise RefusedError(_QUEUE_FULL)
         stream = ReplyStream(protocol, functools.partial(self._finish_request, token_hash), accepts_deflate)
-        self._request_counts[token_hash] = count + 1
+        self._request_counts[token_hash], self._has_new_request = count + 1, True
         weight = _estimate_weight(scope.path, body)
         if is_hold:
             self._downloads.add_download(request, stream)
@@ -251,8 +264,24 @@ class Ingress:
         if count := self._request_counts.pop(token_hash) - 1:
             self._request_counts[token_hash] = count
 
-    def _forward_unparsed(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
-        _check_body_length(scope, MAX_AUTHORIZED_BODY_BYTES)
+    def _start_reading(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._body_readers.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._body_readers.discard)
+
+    async def _read_chunked_body(self, protocol: HTTPProtocol, scope: Scope) -> None:
+        """Read as much as any request may send without authorization."""
+        try:
+            body = await (reader := BodyReader(protocol)).read_body(MAX_REQUEST_BYTES)
+        except RefusedError as error:
+            self._refuse_request(protocol, _encode_own_refusal(error.refusal, scope, self._parsers.get(scope.path)))
+        else:
+            self.handle_request(protocol, scope, body, reader)
+
+    def _forward_unparsed(
+        self, protocol: HTTPProtocol, scope: Scope, body: bytes | None, reader: BodyReader | None
+    ) -> None:
+        if (get_body_length(scope) or 0) > MAX_AUTHORIZED_BODY_BYTES:
+            raise _build_size_error(scope, MAX_AUTHORIZED_BODY_BYTES)
         authorization = scope.headers.get("authorization", "")
         token_hash = hash_token(token) if (token := _parse_bearer_token(authorization)) else b""
         method = "GET" if scope.method == "HEAD" else scope.method  # The HTTP server omits the response's body.
@@ -263,19 +292,23 @@ class Ingress:
         request = HttpRequest(
             method, scope.path, scope.query_string, token_hash, body, is_gzip_accepted, headers, scope.client
         )
-        self._core.forward(request, functools.partial(self._receive_route_response, protocol, request))
 
-    def _receive_route_response(self, protocol: HTTPProtocol, request: HttpRequest, response: Response) -> None:
-        if response.status == CONTINUE_STATUS:
-            self._body_readers.add(task := asyncio.create_task(self._forward_with_body(protocol, request)))
-            task.add_done_callback(self._body_readers.discard)
-        else:
-            write_response(protocol, response)
+        def receive_response(response: Response) -> None:
+            if response.status == CONTINUE_STATUS:
+                self._start_reading(self._forward_with_body(protocol, scope, request, reader or BodyReader(protocol)))
+            else:
+                write_response(protocol, response)
 
-    async def _forward_with_body(self, protocol: HTTPProtocol, request: HttpRequest) -> None:
-        if (body := await read_large_body(protocol)) is None:
-            refusal = Refusal(RefusalCode.UNAVAILABLE, "the body is incomplete")
-            self._refuse_request(protocol, encode_json_refusal(refusal))
+        self._core.forward(request, receive_response)
+
+    async def _forward_with_body(
+        self, protocol: HTTPProtocol, scope: Scope, request: HttpRequest, reader: BodyReader
+    ) -> None:
+        try:
+            if (body := await reader.read_body(MAX_AUTHORIZED_BODY_BYTES)) is None:
+                raise _build_size_error(scope, MAX_AUTHORIZED_BODY_BYTES)
+        except RefusedError as error:
+            self._refuse_request(protocol, _encode_own_refusal(error.refusal, scope, None))
         else:
             self._core.forward(replace(request, body=body), functools.partial(write_response, protocol))
 
@@ -289,12 +322,9 @@ def _encode_own_refusal(refusal: Refusal, scope: Scope, parser: RequestParser | 
     return encode_refusal(refusal) if parser else encode_route_refusal(refusal, scope.headers.get("accept", ""))
 
 
-def _check_body_length(scope: Scope, max_bytes: int) -> None:
-    length = get_body_length(scope)
-    if length is None:
-        raise ProtocolError("the request needs Content-Length, not Transfer-Encoding")
-    if length > max_bytes:
-        raise RefusedError(Refusal(RefusalCode.TOO_LARGE, f"the body has {length} bytes, and the limit is {max_bytes}"))
+def _build_size_error(scope: Scope, max_bytes: int) -> RefusedError:
+    length = get_body_length(scope) or "too many"
+    return RefusedError(Refusal(RefusalCode.TOO_LARGE, f"the body has {length} bytes, and the limit is {max_bytes}"))
 
 
 def _parse_bearer_token(authorization: str) -> str:

@@ -166,6 +166,8 @@ def set_syn_filter(listening_socket: socket.socket, drop_share: float) -> None:
 class CoreLoad(Protocol):
     lacks_descriptors: bool
     """`AdmissionControl` sets it."""
+    is_closing: bool
+    """The worker is about to exit, and cannot close its listener, which granian owns."""
 
     def get_queue_share(self) -> float:
         """Return the requests that wait without heartbeats, over this worker's part of `MAX_CORE_QUEUE_LENGTH`."""
@@ -230,7 +232,7 @@ class AdmissionControl:
             self._core_load.get_queued_weight(),
         )
         backlog, drop_share = choose_limits(load)
-        drop_share = 1.0 if self.descriptors.is_low else drop_share
+        drop_share = 1.0 if self.descriptors.is_low or self._core_load.is_closing else drop_share
         if backlog != self._backlog:
             self._backlog = backlog
             self._socket.listen(backlog)

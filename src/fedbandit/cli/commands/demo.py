@@ -12,6 +12,7 @@ from fedbandit.admin.deployment import DEFAULT_PRIVACY
 from fedbandit.cli.output import json_option, print_table, write_json
 from fedbandit.cli.signals import exit_on_termination
 from fedbandit.coordinator.admin.formatting import format_number
+from fedbandit.protocol.cgroups import count_available_cores
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
@@ -26,7 +27,7 @@ from fedbandit.simulation.demo.report import format_conclusion, render_report
 from fedbandit.simulation.demo.result import DemoResult
 from fedbandit.simulation.demo.run import CampaignRun, Setup
 from fedbandit.simulation.demo.summary import summarize_campaign
-from fedbandit.simulation.fleet.resources import GIB, check_capacity, count_available_cores, measure_resources
+from fedbandit.simulation.fleet.resources import GIB, check_capacity, measure_resources
 from fedbandit.simulation.workload import MAX_DURATION_S, Workload, load_workload, save_workload
 
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedbandit.coordinator.caps.consequences import list_cap_consequences
 from fedbandit.coordinator.holdout.consequences import list_holdout_consequences
 from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.address_consequences import list_address_consequences
 from fedbandit.coordinator.operator_changes.changes import Change, Consequence
 from fedbandit.coordinator.operator_changes.offer_consequences import list_offer_consequences
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
@@ -31,6 +32,7 @@ _CHECKS: list[ConsequenceCheck] = [
     list_store_consequences,
     list_holdout_consequences,
     list_cap_consequences,
+    list_address_consequences,
 ]
 _CATALOGUE_CHANGES = (changes.UpsertOffers, changes.UpdateOffers, changes.RetireOffers, changes.SetCampaign)
 

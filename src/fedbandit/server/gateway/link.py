@@ -131,6 +131,8 @@ class RemoteCoreLink:
     def __init__(self, addresses: Sequence[ReplicaAddress], context: ssl.SSLContext, hello: Hello) -> None:
         """The first of `addresses` is the preferred one."""
         self.window = divide_window(1)
+        self.has_started = asyncio.Event()
+        """Set once every replica has been tried, or one has granted the link."""
         self._addresses, self._context, self._hello = addresses, context, hello
         self._request_ids = itertools.count()
         self._requests: dict[int, _OpenRequest] = {}
@@ -181,6 +183,7 @@ class RemoteCoreLink:
         addresses = list(self._addresses)
         while True:
             connection = await self._connect_any(addresses)
+            self.has_started.set()
             while connection is not None:
                 outage_timer.cancel()
                 random.shuffle(addresses)  # The workers of a lost replica spread over the others.

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import logging
-import os
+import math
 import socket
 import ssl
 from pathlib import Path
@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fedbandit.protocol import messages
+from fedbandit.protocol.cgroups import count_available_cores
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.host_tuning import lower_priority
 from fedbandit.protocol.version import VERSION
@@ -64,7 +65,7 @@ async def _run_gateway(config_path: Path, workers: WorkerPool) -> None:
     config = load_gateway_config(config_path)
     read_validity(Path(config.certificate_path), Path(config.ca_path)).check_clock()
     await wait_for_listener(config.listener)
-    count = config.worker_count or min(len(os.sched_getaffinity(0)), MAX_DEFAULT_WORKER_COUNT)
+    count = config.worker_count or min(math.ceil(count_available_cores()), MAX_DEFAULT_WORKER_COUNT)
     settings = [WorkerSettings(str(config_path.absolute()), index, count) for index in range(count)]
     logger.info("gateway %s listens at %s", config.name, config.url)
     await workers.run(WORKER_NAME, settings, Heartbeat, lambda request, respond: None)
@@ -76,6 +77,10 @@ async def run_worker(connection: socket.socket, settings: WorkerSettings) -> Non
     def follow_directive(directive: Directive) -> None:
         if directive.is_draining:
             ingress.start_draining()
+
+    async def serve_stores() -> None:
+        await link.has_started.wait()  # A store passes a closed port at once, and counts a refusal as a failure.
+        await ingress.serve(config.listener)
 
     def measure_load() -> WorkerLoad:
         is_stalled = link.is_stalled or ingress.lacks_descriptors
@@ -99,4 +104,4 @@ async def run_worker(connection: socket.socket, settings: WorkerSettings) -> Non
     ingress = Ingress(build_parsers(), link, settings.worker_count, config.listener.descriptors_per_connection)
     supervisor = Channel(Directive, follow_directive)
     await supervisor.connect(connection)
-    await run_until_first_exit(link.run(), ingress.serve(config.listener), report_load(), supervisor.closed.wait())
+    await run_until_first_exit(link.run(), serve_stores(), report_load(), supervisor.closed.wait())

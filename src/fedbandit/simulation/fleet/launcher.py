@@ -20,6 +20,7 @@ from typing import NoReturn
 import psutil
 
 from fedbandit.client.http.transport import HttpsTransport
+from fedbandit.protocol.cgroups import count_available_cores
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import FedbanditError
@@ -41,7 +42,7 @@ from fedbandit.simulation.fleet.messages import (
     StoreResult,
 )
 from fedbandit.simulation.fleet.preload import preload_store_code
-from fedbandit.simulation.fleet.resources import check_capacity, count_available_cores, measure_resources
+from fedbandit.simulation.fleet.resources import check_capacity, measure_resources
 from fedbandit.simulation.fleet.store import SimulatedStore
 
 STORE_ENVIRONMENT = {

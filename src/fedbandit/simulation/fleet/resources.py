@@ -3,10 +3,10 @@
 import os
 import resource
 import shutil
-from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from fedbandit.protocol.cgroups import count_available_cores, find_cgroup_files, read_fields
 from fedbandit.protocol.errors import FedbanditError
 from fedbandit.simulation.fleet import immortality
 
@@ -32,25 +32,9 @@ class Resource:
         return max(0, int((self.available - self.reserved) / self.per_store))
 
 
-def _read_fields(path: Path) -> list[str]:
-    return path.read_text().split()
-
-
 def _read_statistic(path: Path, name: str) -> int:
-    fields = _read_fields(path)
+    fields = read_fields(path)
     return int(fields[fields.index(name) + 1])
-
-
-def _find_cgroup_files(root: Path, controller: str, file_name: str) -> Iterator[Path]:
-    """Yield the files named `file_name` that set a limit in this process's cgroup or an ancestor, in v1 and v2."""
-    for line in (root / "proc/self/cgroup").read_text().splitlines():
-        _, controllers, cgroup = line.split(":", 2)
-        if controllers == "" or controller in controllers.split(","):
-            relative_path = Path(cgroup.lstrip("/"))
-            for directory in (relative_path, *relative_path.parents):
-                path = root / "sys/fs/cgroup" / controllers / directory / file_name
-                if path.exists() and _read_fields(path)[0] not in ("max", "-1"):
-                    yield path
 
 
 def _read_cgroup_headroom(limit_path: Path, usage_file_name: str) -> int:
@@ -63,7 +47,7 @@ def measure_available_memory_bytes(root: Path = Path("/")) -> int:
         ("memory.max", "memory.current", "inactive_file"),
         ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"),
     ):
-        for path in _find_cgroup_files(root, "memory", limit_name):
+        for path in find_cgroup_files(root, "memory", limit_name):
             reclaimable_bytes = _read_statistic(path.with_name("memory.stat"), reclaimable_name)
             limits.append(_read_cgroup_headroom(path, usage_name) + reclaimable_bytes)
     return min(limits)
@@ -71,27 +55,17 @@ def measure_available_memory_bytes(root: Path = Path("/")) -> int:
 
 def count_available_tasks(root: Path = Path("/")) -> int:
     """Return how many more processes and threads can start. Each thread uses a process ID."""
-    task_count = int(_read_fields(root / "proc/loadavg")[3].split("/")[1])
+    task_count = int(read_fields(root / "proc/loadavg")[3].split("/")[1])
     limits = [int((root / "proc/sys/kernel" / name).read_text()) - task_count for name in ("pid_max", "threads-max")]
-    limits += [_read_cgroup_headroom(path, "pids.current") for path in _find_cgroup_files(root, "pids", "pids.max")]
+    limits += [_read_cgroup_headroom(path, "pids.current") for path in find_cgroup_files(root, "pids", "pids.max")]
     user_limit, _ = resource.getrlimit(resource.RLIMIT_NPROC)
     if user_limit != resource.RLIM_INFINITY and os.geteuid() != 0:
         limits.append(user_limit - task_count)
     return min(limits)
 
 
-def count_available_cores(root: Path = Path("/")) -> float:
-    limits: list[float] = [len(os.sched_getaffinity(0))]
-    for path in _find_cgroup_files(root, "cpu", "cpu.max"):
-        quota_us, period_us = _read_fields(path)
-        limits.append(int(quota_us) / int(period_us))
-    for path in _find_cgroup_files(root, "cpu", "cpu.cfs_quota_us"):
-        limits.append(int(path.read_text()) / int(path.with_name("cpu.cfs_period_us").read_text()))
-    return min(limits)
-
-
 def measure_resources(work_directory: Path) -> list[Resource]:
-    open_file_count, _, max_file_count = map(int, _read_fields(Path("/proc/sys/fs/file-nr")))
+    open_file_count, _, max_file_count = map(int, read_fields(Path("/proc/sys/fs/file-nr")))
     return [
         Resource("MiB of memory", measure_available_memory_bytes() / MIB, reserved=1200, per_store=STORE_MEMORY_MIB),
         Resource("processes and threads (pid_max, pids.max, ulimit -u)", count_available_tasks(), 300, per_store=2),
