@@ -70,6 +70,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [The core's memory, and a new leader's first seconds](design/core-memory.md)
 - [Heartbeats for queued requests, and admission by the TLS thread's lag](design/queue-heartbeats.md)
 - [Gateways](design/gateways.md)
+- [Recovering from an overload](design/overload-recovery.md)
 - [The lifecycle test](design/lifecycle-test.md)
 - [An independent check of the promises](design/promise-check.md)
 - [Rolling upgrades, and growth from one replica](design/rolling-upgrades.md)

@@ -50,3 +50,4 @@
   (`test_quoted_segment_can_contain_a_separator`).
 - A one-word title above `offer_id,end` is refused only if it has the format of the file's IDs, such as `recalls` above `tea`. It then equals a
   row that sorting has moved, and the error says to delete it. `Recalls` is ignored with a warning.
+- By the code, a proxy that limits a connection's age needs no short holds. Each cut costs one download, after which the store holds again; short holds would cost more.

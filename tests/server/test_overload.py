@@ -122,6 +122,16 @@ def test_syn_filter_passes_an_operator():
             assert client.getpeername() == listener.getsockname()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a browser cannot mark its connection attempts")
+def test_browser_can_connect_while_the_queue_of_stores_is_long():
+    core = SimpleNamespace(get_queue_share=lambda: 2.0, read_core_cpu_s=lambda: 0.0, is_closing=False)
+    core.get_held_count = core.get_queued_count = core.get_queued_weight = lambda: 0
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as browser:
+        AdmissionControl(listener, core).update_limits()
+        browser.settimeout(0.2)
+        assert browser.connect_ex(listener.getsockname()) == 0
+
+
 def test_operator_tries_each_address_and_reports_a_refusal(monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
