@@ -98,8 +98,8 @@ class Uploader:
         self.resends = self._read_resends(self._progress.settled_sequence, self.epoch)
         """The first of the acknowledged increments that the current epoch may lack. Empty only if there is none."""
         self._granted: SealedIncrement | None = None
-        self._uploaded: SealedIncrement | None = None
-        """The last increment whose bytes this process has sent. A grant alone does not show that they have left."""
+        self._uploaded_sequence = 0
+        """Of the last increment whose bytes this process has sent. A grant alone does not show that they have left."""
         self._own_digest = b""
         """The latest grant that the ledger showed for this copy of the store."""
 
@@ -184,7 +184,7 @@ class Uploader:
         if sealed is not self.pending:
             return ResendRequest(store_id, self._list_next_resends(), known)
         if sealed is self._granted:
-            self._uploaded = sealed
+            self._uploaded_sequence = sealed.sequence
             return UploadRequest(store_id, sealed.sealed_bytes, known)
         return ReserveRequest(
             store_id,
@@ -264,10 +264,10 @@ class Uploader:
     def refuse_increment(self, sealed: SealedIncrement, reason: str, elapsed_s: float) -> None:
         sealed.state, sealed.refusal, sealed.settled_epoch = IncrementState.REFUSED, reason, self.epoch
         self._progress.next_seal_s = elapsed_s + self._config.upload_interval_s
-        is_disclosed = sealed is self.pending and sealed is self._uploaded and sealed.granted_epoch < self.epoch
+        is_uploaded = sealed is self.pending and sealed.sequence == self._uploaded_sequence
         # A resend can share its sequence number with a copy's increment, unless it is masked.
         is_reused = reason.startswith(RefusalCode.CONFLICT.value) and self._config.privacy.aggregator_key is None
-        if is_disclosed and is_reused:
+        if is_uploaded and is_reused and sealed.granted_epoch < self.epoch:
             sealed.lacks_reply, sealed.settled_epoch = True, sealed.granted_epoch
             self._finish_increment(sealed)
             self.resends.append(sealed)
