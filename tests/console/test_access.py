@@ -148,18 +148,24 @@ def test_viewer_token_still_works_as_a_basic_password(chain):
     assert client.send("GET", "/dashboard", headers={"Authorization": f"Basic {password}"}).status == 200
 
 
-def test_only_the_overview_and_scripts_get_a_basic_challenge(chain):
-    def is_challenged(path, **headers):
-        page = FormClient(chain).send("GET", path, headers={name.replace("_", "-"): headers[name] for name in headers})
-        assert page.status == 401 or page.headers["location"].startswith(paths.SIGN_IN)
-        return page.status == 401
+def is_challenged(chain, path, headers):
+    page = FormClient(chain).send("GET", path, headers=headers)
+    assert paths.SIGN_IN in (page.text if page.status == 401 else page.headers["location"])
+    return page.status == 401
 
-    proxy_credentials = f"Basic {base64.b64encode(b'office:proxy').decode()}"
-    for path in ("/", paths.TREND, paths.OFFERS, schema.DASHBOARD_STORES_PATH):
-        assert not is_challenged(path) and not is_challenged(path, authorization=proxy_credentials)
-    for path in (schema.DASHBOARD_PATH, schema.DASHBOARD_GAINS_EXPORT_PATH):
-        assert is_challenged(path) and not is_challenged(path, sec_fetch_site="cross-site")
-    assert is_challenged(f"{schema.DASHBOARD_PATH}?segment=city", sec_fetch_site="none")
+
+def test_proxy_credentials_and_links_of_other_sites_lead_to_the_sign_in_page(chain):
+    for path in ("/", paths.OFFERS):
+        assert not is_challenged(chain, path, {"Authorization": f"Basic {base64.b64encode(b'office:proxy').decode()}"})
+    for path in (schema.DASHBOARD_PATH, paths.TREND, schema.DASHBOARD_GAINS_EXPORT_PATH):
+        assert not is_challenged(chain, path, {"Sec-Fetch-Site": "cross-site"})
+        assert is_challenged(chain, path, {"Sec-Fetch-Site": "same-origin"})
+    assert f"{paths.SIGN_IN}?next=%2Fdashboard%2Ftrend" in FormClient(chain).get(paths.TREND).text
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a wall display's first request has the same headers")
+def test_link_from_another_program_leads_to_the_sign_in_page(chain):
+    assert not is_challenged(chain, paths.TREND, {"Sec-Fetch-Site": "none"})
 
 
 def test_repeated_sign_in_keeps_its_session_but_starts_none_after_a_sign_out(chain):

@@ -16,7 +16,6 @@ from urllib.parse import urlencode
 
 from msgspec.structs import replace
 
-from fedbandit.coordinator.admin.schema import DASHBOARD_PATH
 from fedbandit.coordinator.console import paths, sign_in
 from fedbandit.coordinator.console.cookies import get_cookie, hash_cookie
 from fedbandit.coordinator.console.forms import Form, has_csrf_token, parse_form
@@ -93,10 +92,12 @@ def guard_page(handler: RouteHandler, permission: Permission) -> Route[Coordinat
             refusal = _get_refusal(error)
         if refusal.code is not RefusalCode.UNAUTHENTICATED:
             return _render_refusal(coordinator, request, refusal)
-        if not _takes_basic_password(request):
+        is_link = request.headers.get("sec-fetch-site") in ("cross-site", "same-site")
+        if get_cookie(request) or is_link or permission is not Permission.DASHBOARD:
             return _redirect_to_sign_in(request)
         # Scripts and wall displays send the viewer token only after this challenge.
-        return render_page("error.html", BASIC_CHALLENGE, status=401, refusal=refusal, fields=None)
+        target = _get_target(request)
+        return render_page("error.html", BASIC_CHALLENGE, status=401, refusal=refusal, fields=None, target=target)
 
     return Route(handle_request, is_public=True, needs_quorum=False)
 
@@ -181,14 +182,6 @@ def _resolve_session(coordinator: Coordinator, request: HttpRequest) -> tuple[Ht
         return replace(request, token_hash=principal.token_hash), True
     token_hash = coordinator.sign_ins.find_local_token_hash(cookie_hash)
     return replace(request, token_hash=token_hash or request.token_hash), False
-
-
-def _takes_basic_password(request: HttpRequest) -> bool:
-    """Scripts read the exports, and wall displays open the overview. A person's link leads to the sign-in page."""
-    site = request.headers.get("sec-fetch-site")
-    if request.path == DASHBOARD_PATH:
-        return not get_cookie(request) and site not in ("cross-site", "same-site")
-    return not get_cookie(request) and site is None and request.path.startswith(f"{DASHBOARD_PATH}/export/")
 
 
 async def _read_form(request: HttpRequest) -> Form:
