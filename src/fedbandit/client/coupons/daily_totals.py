@@ -54,7 +54,9 @@ class DailyTotals:
         self._recent = saved.decode_section(Section.RECENT_TOTALS, dict[int, DaySeries]) or {}
         self.history = CountHistory(saved)
         self._series_id = secrets.token_hex(SERIES_ID_BYTES)
-        self._new_counts: list[Count] = []
+        self._new_counts: tuple[Count, ...] = ()
+        self._cached_prints: dict[str, tuple[dict[str, int], tuple[Count]]] = {}
+        """For `_day`, by offer: the series' prints, and the count of one print."""
         self._replayed_counts: Sequence[Count] | None = None
         self._has_changes = False
         self.set_time_zone(UTC)
@@ -68,7 +70,7 @@ class DailyTotals:
             return self._replayed_counts[0][1]
         if not self._day_start_s <= time_s < self._day_end_s:
             day = datetime.fromtimestamp(time_s, self._time_zone).date()
-            self._day = day.toordinal()
+            self._day, self._cached_prints = day.toordinal(), {}
             self._day_start_s, self._day_end_s = (
                 datetime.combine(each, time(), self._time_zone).timestamp() for each in (day, day + timedelta(days=1))
             )
@@ -77,12 +79,23 @@ class DailyTotals:
     def add_count(self, day: int, offer_id: str, is_redemption: bool, step: int, decision_id: str | None) -> None:
         """`step` is 1, or -1 to correct an earlier count. Pass `decision_id` if the event can be reported again."""
         if self._replayed_counts is None:
-            self._new_counts.append(count := (self._series_id, day, offer_id, is_redemption, step, decision_id))
+            self._new_counts += (count := (self._series_id, day, offer_id, is_redemption, step, decision_id),)
             self.apply_count(count)
 
-    def take_new_counts(self) -> list[Count]:
+    def add_print(self, offer_id: str, time_s: float) -> None:
+        """`add_count` for the store's own decision. It allocates nothing, which saves a tenth of a decision's time."""
+        if not self._day_start_s <= time_s < self._day_end_s:
+            self.find_day(time_s)
+        if (cached := self._cached_prints.get(offer_id)) is None:
+            prints = self._recent.setdefault(self._day, {}).setdefault(self._series_id, DayTotals()).prints
+            cached = self._cached_prints[offer_id] = prints, ((self._series_id, self._day, offer_id, False, 1, None),)
+        prints, counts = cached
+        prints[offer_id], self._has_changes = prints.get(offer_id, 0) + 1, True
+        self._new_counts += counts
+
+    def take_new_counts(self) -> tuple[Count, ...]:
         """Return those since the last call, for the journal's event that has caused them."""
-        counts, self._new_counts = self._new_counts, []
+        counts, self._new_counts = self._new_counts, ()
         return counts
 
     def apply_count(self, count: Count) -> None:
@@ -106,7 +119,7 @@ class DailyTotals:
         for count in counts or ():
             self.apply_count(count)
         yield
-        self._replayed_counts, self._new_counts = None, []
+        self._replayed_counts, self._new_counts = None, ()
 
     def list_days(self) -> dict[date, DaySeries]:
         return {
@@ -124,7 +137,7 @@ class DailyTotals:
             del self._encoded_days[day]
             unsaved.delete_row(Table.SECTIONS, Section.FIRST_DAY_TOTALS + day)
         self._has_changes |= bool(self._recent)
-        self._recent = {}
+        self._recent, self._cached_prints = {}, {}
 
     def save_state(self, unsaved: Records) -> None:
         self.history.save_state(unsaved)

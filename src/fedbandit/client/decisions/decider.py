@@ -246,7 +246,7 @@ class Decider:
             for each in decisions:  # They enter the journal together, so the first has all of their counts.
                 level = get_match_level(levels, each.offer_id)
                 events.append(DecisionEvent(now_s, each.decision_id, each.offer_id, checkout_id, level, 0.0, counts))
-                counts = []
+                counts = ()
             self._events.extend(events)
             if checkout_id is not None:
                 self._last_checkouts.add_checkout(checkout_id, decisions, self._open.find_day(now_s))

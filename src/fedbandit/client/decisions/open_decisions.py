@@ -109,7 +109,7 @@ class OpenDecisions:
         index = len(block.states)
         block.entries.extend(_pack_entry(self._offer_codes.codes[offer_id], now_s - block.start_s))
         block.states.append(PENDING)
-        self.totals.add_count(self.totals.find_day(now_s + self.campaign_offset_s), offer_id, False, 1, None)
+        self.totals.add_print(offer_id, now_s + self.campaign_offset_s)
         return f"{block.prefix}-{index}"
 
     def has_decision(self, decision: OfflineDecision) -> bool:

@@ -59,7 +59,7 @@ class DecisionEvent(msgspec.Struct, array_like=True, gc=False, tag=0):
     match_level: int = NO_MATCH_LEVEL
     age_s: float = 0.0
     """How long before `time_s` a terminal made the decision."""
-    counts: list[Count] | None = None
+    counts: tuple[Count, ...] | None = None
     """Like those of other events, None in the journal of release 0.4.0."""
     is_provisional: bool = False
     """Whether the decision is known only from its outcome."""
@@ -72,13 +72,13 @@ class OutcomeEvent(msgspec.Struct, array_like=True, gc=False, tag=1):
     redeemed: bool
     age_s: float = 0.0
     """How long before `time_s` a terminal took the outcome."""
-    counts: list[Count] | None = None
+    counts: tuple[Count, ...] | None = None
 
 
 class WithdrawalEvent(msgspec.Struct, array_like=True, gc=False, tag=2):
     time_s: float
     checkout_id: str
-    counts: list[Count] | None = None
+    counts: tuple[Count, ...] | None = None
 
 
 Event = DecisionEvent | OutcomeEvent | WithdrawalEvent
