@@ -81,7 +81,9 @@ def test_restarted_agent_uploads_the_redemptions_that_a_terminal_queued(store, t
                 server.shutdown()
 
         monkeypatch.setattr(AgentServer, "serve_forever", serve_scenario)
-        CliRunner().invoke(agent.command, ["--port=0"], catch_exceptions=False)
+        CliRunner().invoke(
+            agent.command, [str(store.directory.with_name("store.toml")), "--port=0"], catch_exceptions=False
+        )
 
     def serve_customers(url):
         store.run_for(1)
@@ -133,7 +135,9 @@ def test_agent_that_restarts_without_unsealed_decisions_awaits_a_silent_terminal
     monkeypatch.setattr(AgentServer, "serve_forever", serve_scenario)
     store.client.close()
     (store.directory / terminal_registry.FILE_NAME).write_text("silent")
-    CliRunner().invoke(agent.command, ["--port=0"], catch_exceptions=False)
+    CliRunner().invoke(
+        agent.command, [str(store.directory.with_name("store.toml")), "--port=0"], catch_exceptions=False
+    )
     assert [list(each.unpack_values()) for each in store.link.list_increments()] == [[(4, 4)]]
 
 
