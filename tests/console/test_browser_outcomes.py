@@ -80,11 +80,16 @@ def test_large_form_survives_a_sign_in_from_another_tab(window):
     assert find_offer(window, "large").value == 3
 
 
-@pytest.mark.parametrize("gap_s", [0.0, 0.05, 0.2])
-def test_double_click_signs_in(window, gap_s):
+@pytest.mark.parametrize("latency_ms", [200, 600])
+def test_double_click_signs_in(window, latency_ms):
+    """The second click falls between the new cookie and the next page. The driver would wait for that page."""
+    script = """const button = document.querySelector("#sign-in button");
+        button.click(); setTimeout(() => button.click(), arguments[0])"""
     window.open_page(paths.SIGN_IN)
     window.fill_fields(name="ada", token=window.chain.token)
-    window.double_click("#sign-in button", gap_s)
+    window.browser.set_network_conditions(latency=latency_ms, throughput=-1)
+    window.navigate_by(lambda: window.browser.execute_script(script, 1.5 * latency_ms))
+    window.browser.delete_network_conditions()
     assert window.read_text("#visitor") == "ada, admin\nSign out" and not window.list_elements("#error")
 
 
