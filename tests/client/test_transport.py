@@ -1,5 +1,7 @@
 """The HTTPS transport and the background thread, against local TLS servers."""
 
+import contextlib
+import itertools
 import multiprocessing.connection
 import socket
 import socketserver
@@ -15,6 +17,8 @@ import msgspec
 import pytest
 
 from fedbandit import StoreClient
+from fedbandit.client.http import https_connection
+from fedbandit.client.http.hedging import Stage
 from fedbandit.client.http.transport import HttpsTransport, TransportError
 from fedbandit.client.storage.database import FILE_NAME
 from fedbandit.client.storage.database_reader import read_records
@@ -382,3 +386,17 @@ def test_address_family_that_the_kernel_lacks_is_skipped(start_server, post, mon
     addresses = socket.getaddrinfo("127.0.0.1", port, type=socket.SOCK_STREAM)
     monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: [(255, *addresses[0][1:]), *addresses])
     assert post(f"https://replica.test:{port}")[0] == 404
+
+
+def test_buffered_request_makes_progress_while_the_peer_acknowledges_it():
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as sender:
+        sender.setblocking(False)
+        with listener.accept()[0] as receiver:
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    sender.send(bytes(65_536))
+            sent = https_connection.Progress(Stage.WAITING)
+            steps = https_connection._report_acknowledgements(sender, itertools.chain([sent], itertools.repeat(None)))
+            assert next(steps) == sent
+            wait_until(lambda: next(steps) is None)
+            assert wait_until(lambda: receiver.recv(1_000_000) and (next(steps) or next(steps))) == sent

@@ -3,6 +3,7 @@
 import base64
 import encodings.idna  # noqa: F401  The first connection would load it from the disk, while holding the GIL.
 import errno
+import fcntl
 import functools
 import http.client
 import ipaddress
@@ -11,6 +12,7 @@ import select
 import socket
 import ssl
 import sys
+import termios
 import time
 import urllib.request
 from collections.abc import Callable, Generator, Iterator
@@ -19,6 +21,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import SplitResult, unquote, urlsplit
 
 from fedbandit.client.http.hedging import Stage
+from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.protocol.messages import HEARTBEAT_PREFERENCE
 from fedbandit.protocol.worker import start_call
 
@@ -100,6 +103,10 @@ class HttpsConnection:
         request = head.encode("ascii") + body
         connection = self.socket or (yield from self._connect(url, address_timeout_s))
         connection.setblocking(False)
+        steps = self._exchange_bytes(connection, request)
+        yield from _report_acknowledgements(connection, steps) if len(body) > MAX_REQUEST_BYTES else steps
+
+    def _exchange_bytes(self, connection: socket.socket, request: bytes) -> Steps[None]:
         yield from self._send_bytes(connection, request)
         yield Progress(Stage.WAITING)
         self.reply_start = yield from self._receive_record(connection)
@@ -196,6 +203,25 @@ class HttpsConnection:
             except BlockingIOError:
                 self.events = events
             yield None
+
+
+def _report_acknowledgements(connection: socket.socket, steps: Steps[None]) -> Steps[None]:
+    """The kernel can buffer a batch that takes minutes on a slow link. Each acknowledged part counts as progress."""
+    stage, queued_count = Stage.SENDING, 0
+    for progress in steps:
+        previous_count, queued_count = queued_count, _count_queued_bytes(connection)
+        if progress is not None:
+            stage = progress.stage
+        elif queued_count < previous_count:
+            yield Progress(stage)
+        yield progress
+
+
+def _count_queued_bytes(connection: socket.socket) -> int:
+    """Return how many sent bytes the peer has not acknowledged, or 0 unless the kernel is Linux."""
+    if sys.platform != "linux":
+        return 0
+    return int.from_bytes(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def _set_socket_options(connection: socket.socket) -> None:

@@ -33,7 +33,7 @@ MIN_BYTES_PER_S = 2_000
 """A reply fails if it is slower than this on average, after `REPLY_TIMEOUT_COUNT` timeouts for retransmissions."""
 REPLY_TIMEOUT_COUNT = 5
 MAX_TRANSMISSION_TIMEOUT_COUNT = 16
-"""Bounds the wait for a server that hangs during a large request. On a slow link, failures raise the timeout."""
+"""Bounds the wait for a server that hangs during a large request. It counts from the last acknowledged byte."""
 HEARTBEAT_REPLY = (102, b"")
 """The request is still held."""
 _HEARTBEATS_PATTERN = re.compile(
