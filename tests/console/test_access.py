@@ -155,8 +155,9 @@ def is_challenged(chain, path, headers):
 
 
 def test_proxy_credentials_and_links_of_other_sites_lead_to_the_sign_in_page(chain):
-    for path in ("/", paths.OFFERS):
-        assert not is_challenged(chain, path, {"Authorization": f"Basic {base64.b64encode(b'office:proxy').decode()}"})
+    credentials = {"Authorization": f"Basic {base64.b64encode(b'office:proxy').decode()}"}
+    assert not is_challenged(chain, "/", credentials)
+    assert not is_challenged(chain, paths.OFFERS, credentials | {"Sec-Fetch-Site": "none"})
     for path in (schema.DASHBOARD_PATH, paths.TREND, schema.DASHBOARD_GAINS_EXPORT_PATH):
         assert not is_challenged(chain, path, {"Sec-Fetch-Site": "cross-site"})
         assert is_challenged(chain, path, {"Sec-Fetch-Site": "same-origin"})

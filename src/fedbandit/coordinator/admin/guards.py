@@ -92,8 +92,9 @@ def guard_page(handler: RouteHandler, permission: Permission) -> Route[Coordinat
             refusal = _get_refusal(error)
         if refusal.code is not RefusalCode.UNAUTHENTICATED:
             return _render_refusal(coordinator, request, refusal)
-        is_link = request.headers.get("sec-fetch-site") in ("cross-site", "same-site")
-        if get_cookie(request) or is_link or permission is not Permission.DASHBOARD:
+        site = request.headers.get("sec-fetch-site")  # Only a browser sends it.
+        takes_password = permission is Permission.DASHBOARD or (request.token_hash and site is None)
+        if get_cookie(request) or site in ("cross-site", "same-site") or not takes_password:
             return _redirect_to_sign_in(request)
         # Scripts and wall displays send the viewer token only after this challenge.
         target = _get_target(request)
