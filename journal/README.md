@@ -105,6 +105,8 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Recorded results](design/recorded-results.md)
 - [Budgets in force](design/budgets-in-force.md)
 - [A store's event journal](design/event-journal.md)
+- [Exact bills](design/exact-bills.md)
+- [Disk writes of a store and its terminals](design/store-disk-writes.md)
 - [A store's clock, disk, resolver and process](design/store-faults.md)
 - [The memory and CPU time of one store process](design/store-process-cost.md)
 - [Coupon codes, receipts and the light client](design/coupon-codes.md)
