@@ -9,3 +9,5 @@
 - **Result.** The tester's chain reports 10.0% to 13.1%, and all 28 intervals cover the truth.
 - **Tests.** `tests/learning/test_customer_mix.py`.
 - **Left.** The slope is a function of the table. Once all mixed rows are evicted it returns to its prior, and the interval allows for a factor of 1.6. Keeping it needs new replicated state.
+- **Cost,** together with K595 and K597. On 15 unused cases (`retail:3001-3003`, `hard` and `thin:3001-3002`, `chains:1144-1151`, with `sample=100`), the regret is 1.08 ± 0.07 times that of 0.4.0.
+  Two chains with 1.9 and 2.0 cause most of that. With six other seeds of the simulation they have 1.13 and 0.98, so a rise is neither shown nor excluded. A warm fit of 180,000 rows takes about a quarter longer.

@@ -16,3 +16,5 @@
   That design raised the regret of `campaigns:200-202` by 25% to 87%, because each store tested what the chain was about to measure. A threshold for usable levels that falls
   with the number of offers, and odds that fall with the chain's known and pending evidence, brought that to 5% to 16%. Without the level tests it was 3% to 17%.
 - **Tests.** `tests/learning/test_matched_exploration.py`.
+- **Cost.** Those 5% to 16% are on the three chains that the design was developed on. With `sample=60`, `late-campaigns:201-203` have 0.95 to 1.01 times the regret of 0.4.0,
+  and four workloads of `other-matches:3001` have 0.91 to 1.08 times.
