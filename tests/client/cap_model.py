@@ -6,6 +6,7 @@ what the operator has funded and which stores have lost their state. It reads no
 
 import random
 import re
+from collections import Counter
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -35,12 +36,20 @@ MAX_IDLE_TICK_COUNT = 5
 TAGS = ("deli", "fuel")
 EVENTS = (
     "raise cap", "extend", "postpone", "retag", "move to segment", "add cap", "pause", "retire", "set campaign",
-    "hold out", "enrol", "close", "close region", "wipe", "crash", "restore", "lose settings",
+    "hold out", "enrol", "close", "close region", "wipe", "power cut", "restore", "lose settings",
 )  # fmt: skip
-CONCURRENT_EVENTS = ("close", "close region", "wipe", "crash", "restore", "retire", "enrol")
+CONCURRENT_EVENTS = ("close", "close region", "wipe", "power cut", "restore", "retire", "enrol")
 """The others wait until a pause, a retirement, a holdout or a closure has ended."""
-OPENINGS = ("plain", "wrong clock", "closed region", "wiped store", "new store")
-REPEATS = ("new ID", "added budget", "same cap")
+OPENINGS = (
+    "plain",
+    "wrong clock",
+    "closed region",
+    "wiped store",
+    "new store",
+    "closed through a restore",
+    "closed through a retirement",
+)
+REPEATS = ("added budget", "added budget", "same cap", "new ID")
 
 
 class ContactCoordinator(Coordinator):
@@ -62,12 +71,14 @@ class Budget:
     """An upper bound on what was in lost stores, or was forfeited with the operator's knowledge."""
     counts_by_tick: list = field(default_factory=list)
     """Of the present run, for the ticks in which every store could serve it."""
+    counts_by_store: Counter = field(default_factory=Counter)
 
 
 class CapModel:
     def __init__(self, directory, seed):
-        self.directory, self.random = directory, random.Random(seed)
-        self.cap_name = self.random.choice(["print_cap"] * 3 + ["redemption_cap"])
+        """Successive seeds cycle through the kinds of cap, the openings and the repeats, and draw the rest."""
+        self.directory, self.seed, self.random = directory, seed, random.Random(seed)
+        self.cap_name = "redemption_cap" if seed % 3 == 2 else "print_cap"
         self.coordinator = ContactCoordinator(
             ManualClock(), catalogue=Catalogue((Offer("bread"),)), segments={"x": "x"}
         )
@@ -106,8 +117,8 @@ class CapModel:
         if any(each.needs_confirmation for each in consequences):
             return False
         for each in consequences:
-            if match := re.match(r"Up to (\d+) ", each.message):
-                self.budget.lost_count += int(match[1])
+            if match := re.match(r"Up to (\d+) .*? of '(.*?)'", each.message):
+                self.budgets[match[2]].lost_count += int(match[1])
         self.coordinator.apply_change(change)
         self.coordinator.grant_quotas()
         return True
@@ -140,7 +151,7 @@ class CapModel:
         self.closed_ids -= store_ids
 
     def run_tick(self):
-        end_s, offer_id, count = self.now_s + TICK_S, self.offer and self.offer.offer_id, 0
+        end_s, offer_id, counts = self.now_s + TICK_S, self.offer and self.offer.offer_id, Counter()
         for store_id, store in self.stores.items():
             if store_id in self.closed_ids:
                 continue
@@ -148,15 +159,16 @@ class CapModel:
             store.run_for(1)
             for _ in range(SLOT_COUNT):
                 decisions = store.serve_customers(CHECKOUTS_PER_SLOT, eligible_offer_ids=[offer_id or "bread"])
-                count += sum(each.offer_id is not None and each.offer_id == offer_id for each in decisions)
+                counts[store_id] += sum(each.offer_id is not None and each.offer_id == offer_id for each in decisions)
                 store.run_for(1)
         if self.offer is not None:
             budget = self.budget
-            budget.use_count += count
+            budget.use_count += counts.total()
+            budget.counts_by_store += counts
             margin = 0 if self.cap_name == "print_cap" else 2 * len(self.stores)
             assert budget.use_count <= budget.cap + margin, f"{budget.use_count} of {budget.cap}: {self.log}"
             if self.offer.is_active(end_s - TICK_S) and not self.undo_steps:
-                budget.counts_by_tick.append(count)
+                budget.counts_by_tick.append(counts.total())
         self.coordinator.clock.advance_time(end_s - self.now_s)
 
     def run_ticks(self, count):
@@ -228,17 +240,23 @@ class CapModel:
             case "wipe" if is_open:
                 replace_state(self.stores[store_id], None)
                 budget.lost_count += quota
-            case "crash" if is_open:
-                self.stores[store_id].restart_after_crash()
-                budget.lost_count += max(1, quota / 8) * has_started * (self.cap_name == "print_cap")
+            case "power cut":
+                for each in sorted(self.stores.keys() - self.closed_ids):
+                    self.stores[each].restart_after_crash()
+                budget.lost_count += (
+                    max(len(self.stores), budget.cap / 8) * has_started * (self.cap_name == "print_cap")
+                )
             case "restore" | "lose settings":
                 self.restore_chain(keeps_settings=name == "restore")
         return None
 
     def import_flyer(self, number):
         """Between two flyers no offer has a cap."""
-        opening, repeat = self.random.choice(OPENINGS), self.random.choice(REPEATS) if number else "new ID"
-        previous, self.offer, added_cap = self.offer, None, self.random.choice([48, 120, 240])
+        opening, repeat = (
+            OPENINGS[(self.seed + 3 * number) % len(OPENINGS)],
+            REPEATS[self.seed % len(REPEATS)] if number else "new ID",
+        )
+        previous, self.offer, added_cap = self.offer, None, self.random.choice([48, 96] if number else [48, 120, 240])
         tags = self.random.choice([(), TAGS[:1]]) if opening != "closed region" else TAGS[:1]
         if previous is not None and self.random.random() < 0.7:
             self.submit_change(changes.RetireOffers((previous.offer_id,)))
@@ -257,6 +275,9 @@ class CapModel:
             self.enrol_store()
         elif opening == "closed region":
             self.close_stores(each for each, tag in self.tags.items() if tag == TAGS[0])
+        elif opening.startswith("closed through"):
+            self.run_tick()
+            self.close_stores(["store-0"])
         self.run_ticks(12 if opening == "closed region" else 4)
         start_s = self.now_s + 3 * TICK_S - 60
         dates = {"start_s": start_s, "end_s": start_s + RUN_TICK_COUNT * TICK_S}
@@ -272,9 +293,14 @@ class CapModel:
             self.synchronize_stores()
             self.coordinator.clock_error_s = 0.0
             self.coordinator.apply_change(changes.SetTime(self.now_s))
+        elif opening == "closed through a restore":
+            self.restore_chain(keeps_settings=True)
+        elif opening == "closed through a retirement":
+            self.submit_change(changes.RetireOffers((self.offer.offer_id,)))
         for store_id in sorted(self.closed_ids):
             self.open_stores({store_id})
             self.synchronize_stores()
+        assert self.change_offer(), self.log
 
     def synchronize_stores(self):
         for store_id, store in self.stores.items():
@@ -285,7 +311,7 @@ class CapModel:
     def run_flyer(self, number):
         self.import_flyer(number)
         budget = self.budget
-        budget.counts_by_tick, first_use_count, tick = [], budget.use_count, 0
+        budget.counts_by_tick, budget.counts_by_store, first_use_count, tick = [], Counter(), budget.use_count, 0
         names = self.random.sample(EVENTS, 4)
         event_ticks = {self.random.randrange(RUN_TICK_COUNT - QUIET_TICK_COUNT): name for name in names}
         while self.now_s < self.offer.end_s:
@@ -310,6 +336,9 @@ class CapModel:
         assert budget.use_count + budget.lost_count >= 0.9 * budget.cap, f"the cap is not delivered; {description}"
         if budget.lost_count > 0.5 * funded_count or self.cap_name != "print_cap":
             return
+        is_shared = budget.lost_count or max(budget.counts_by_store.values()) <= 0.75 * funded_count
+        assert is_shared, f"one store has most of the cap; {description}"
+        assert sum(counts[:8]) >= 0.25 * (funded_count - budget.lost_count), f"it starts late; {description}"
         windows = [sum(counts[start : start + MAX_IDLE_TICK_COUNT + 1]) for start in range(len(counts) - 8)]
         assert all(windows), f"the offer is not printed for two days; {description}"
         assert sum(counts[:3]) <= 0.5 * funded_count or len(counts) < RUN_TICK_COUNT, f"it is not spread; {description}"

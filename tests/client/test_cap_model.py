@@ -4,10 +4,8 @@ import pytest
 
 from tests.client.cap_model import CapModel
 
-SEEDS = range(16)
-
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", range(21))
 def test_cap_is_delivered_over_its_period_and_never_exceeded(tmp_path, seed):
     CapModel(tmp_path, seed).run_history()
