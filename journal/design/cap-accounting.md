@@ -9,8 +9,8 @@ which it printed too much. No checker had a lower bound. Quota and use were kept
 
 | Where a print is | Why it stays usable | How it is forfeited |
 |---|---|---|
-| In a round | A released round belongs for good to the store's holder at that time. It stays through retirements, size limits, a later holder and a restore. A store without a claim gives its part back | The holder's state is lost. The round is younger than the restored backup. Beyond the size limits, its offers have ended or it is 90 days old |
-| In a store's row | One row has the quota, the use and the period. The cursor passes a tranche only with its quota. The row outlasts a retirement by 85 days, and the grant by 90 | The state is lost or copied. The operator confirms, or is warned of, a change with the number of prints |
+| In a round | A released round belongs for good to the store's holder at that time. It stays through retirements, size limits, a later holder and a restore. A store without a claim gives its part back | The holder's state is lost. The round is younger than the restored backup, or its store had no claim in it. Beyond the size limits, its offers have ended or it is 90 days old |
+| In a store's row | One row has the quota, the use and the period. The cursor passes a tranche only with its quota. The row outlasts a retirement by 85 days, and the grant by 90 | The state is lost or copied. A restore comes while the offer is retired, and its tranche was fetched then. The operator confirms, or is warned of, a change with the number of prints |
 | In a lease | `close` returns it, and so does a withdrawal | A crash: an eighth of the quota or one print, and only of an active offer |
 | Not granted yet | The schedule is for what is left, and asks only the offer's own stores | A restore without its settings, by `--forfeit` |
 
@@ -25,7 +25,7 @@ Stores still report no use. `tests/client/cap_model.py` draws histories and chec
 | Evicted rounds | Cumulative quotas | 16 bytes for each store and offer: 1.2 GB at 120,000 stores and 600 offers |
 | Late claims | Every store always claims | Built first. It added a request and a random ID to every chain without caps, and 25 tests of request sequences failed. A view now says whether the chain has claims |
 | A shared lease beside a lease of one print | No shared decisions below a quota of 16 | That is the usual size in a large chain. The one print goes to the shared side for 100 checkouts after a plan names the offer |
-| A lease that follows the pace | Lease only what the schedule allows | Many offers would be unblocked at once, and only if they were used up, which shows in the running time |
+| Leases and the pace | A lease of at least one print | Built first, because a lease that follows the schedule unblocks many offers at once, which shows in the running time. It [lost a print every night](../bugs/n401-nightly-power-off.md). The schedule's limit now rises on a public grid |
 | A trailing field in the logged holder | `omit_defaults` | msgspec ignores it for arrays, so 0.4.0 would have refused the record. It is a new command |
 
 ## Costs

@@ -15,8 +15,11 @@ from fedbandit import StoreClient
 from fedbandit.admin.holdout import draw_blocks, load_assignment
 from fedbandit.coordinator.holdout.assignment import Block
 from fedbandit.coordinator.holdout.comparison import compare_groups, compute_t_quantile, describe_omitted_stores
+from fedbandit.coordinator.operator_changes.changes import UpsertOffers
+from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.messages import VIEW_PATH, ViewRequest
+from fedbandit.protocol.quotas import QuotaCursor, ReportedHolder
 from fedbandit.protocol.version import VERSION
 from fedbandit.protocol.view import KnownSections
 from fedbandit.spreadsheets.readers import CsvOptions
@@ -179,6 +182,13 @@ def test_existing_system_is_refused_for_stores_that_would_print_nothing(tmp_path
         assert "1 stores, such as '004', run a" in chain.run_command(*start, "--existing-system", exit_code=1)
         assert not chain.admin.get_stores(condition="holdout")
         chain.write_file("traffic.csv", "\n".join(lines[:-1]))
+        chain.admin.submit_change(UpsertOffers((Offer("tv", print_cap=100),)))
+        known = KnownSections(quota_cursor=QuotaCursor(), quota_holder=ReportedHolder(bytes(8)))
+        ReplicaClient(chain.deployment).call(VIEW_PATH, ViewRequest("003", known, VERSION))
+        wait_until(lambda: chain.admin.get_caps().offers[0].granted_print_count)
+        assert "would stay unused" in chain.run_command(*start, "--existing-system", exit_code=1)
+        assert not (chain.directory / "holdout.json").exists()
+        chain.run_command("offers", "retire", "tv")
         assert "use the existing system" in chain.run_command(*start, "--existing-system")
 
 

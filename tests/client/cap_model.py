@@ -158,14 +158,17 @@ class CapModel:
             store.client.request_sync()
             store.run_for(1)
             for _ in range(SLOT_COUNT):
-                decisions = store.serve_customers(CHECKOUTS_PER_SLOT, eligible_offer_ids=[offer_id or "bread"])
+                eligible_ids = [offer_id or "bread"]
+                decisions = [
+                    store.serve_customers(1, eligible_offer_ids=eligible_ids)[0] for _ in range(CHECKOUTS_PER_SLOT)
+                ]
                 counts[store_id] += sum(each.offer_id is not None and each.offer_id == offer_id for each in decisions)
                 store.run_for(1)
         if self.offer is not None:
             budget = self.budget
             budget.use_count += counts.total()
             budget.counts_by_store += counts
-            margin = 0 if self.cap_name == "print_cap" else 2 * len(self.stores)
+            margin = 0 if self.cap_name == "print_cap" else len(self.stores)
             assert budget.use_count <= budget.cap + margin, f"{budget.use_count} of {budget.cap}: {self.log}"
             if self.offer.is_active(end_s - TICK_S) and not self.undo_steps:
                 budget.counts_by_tick.append(counts.total())

@@ -19,7 +19,7 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.quotas import QuotaCursor, QuotaGrant
 from tests.client.harness import START_S, FixedPlanner, SnapshotClient
 from tests.client.test_cap_restores import confirm_caps, lose_history, print_quotas
-from tests.client.test_caps import CAPPED, Chain, IdlePlanner, replace_state
+from tests.client.test_caps import CAPPED, Chain, IdlePlanner, replace_state, restore_coordinator
 
 WEEK_S = 7 * DAY_S
 
@@ -81,6 +81,40 @@ def test_crash_forfeits_nothing_of_an_inactive_offer(tmp_path, fields):
     chain.synchronize_stores(HOUR_S)
     chain.serve_all()
     assert chain.print_count == 8
+
+
+@pytest.mark.parametrize("cap", [7, 30, 60])
+def test_store_that_is_switched_off_every_night_prints_its_quota(tmp_path, cap):
+    chain = Chain(tmp_path, replace(CAPPED, print_cap=cap, start_s=START_S + 1.5 * DAY_S, end_s=START_S + 8.5 * DAY_S))
+    for day in range(8):
+        for _ in range(16):
+            chain.serve_all(2, eligible_offer_ids=["apple"])
+            chain.synchronize_stores(HOUR_S - 3)
+        chain.serve_all(3, eligible_offer_ids=["apple"])
+        chain.stores[0].crash_client()
+        chain.coordinator.clock.advance_time(START_S + (day + 1.5) * DAY_S - chain.coordinator.clock.true_s)
+        chain.stores[0].start_client()
+    assert 0.9 * cap <= chain.print_count <= cap
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a store knows only the offer's number in the old epoch")
+def test_grant_of_a_retired_offer_is_kept_through_a_restore(tmp_path):
+    chain = Chain(tmp_path, replace(CAPPED, is_paused=True))
+    chain.change_offer(is_paused=False)
+    chain.coordinator.grant_quotas()
+    chain.coordinator.apply_change(RetireOffers(("apple",)))
+    chain.synchronize_stores()
+    restore_coordinator(chain, chain.coordinator.create_backup(), keeps_settings=True)
+    chain.change_offer()
+    assert print_quotas(chain) == 194
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the lost history can have given it to another holder")
+def test_store_without_a_claim_gets_its_part_after_a_restore(tmp_path):
+    chain = Chain(tmp_path, store_count=2, started_count=1)
+    restore_coordinator(chain, chain.coordinator.create_backup(), keeps_settings=True)
+    chain.start_store("store-2")
+    assert print_quotas(chain) >= 190
 
 
 def test_offline_store_gets_its_lease_at_the_start_of_the_offer(tmp_path):

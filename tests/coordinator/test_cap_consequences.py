@@ -7,12 +7,13 @@ from fedbandit.coordinator.caps.consequences import list_cap_consequences
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.consequences import list_consequences
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
+from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.store_profile import StoreProfile
-from tests.coordinator.harness import START_S
+from tests.coordinator.harness import ADMIN_HASH, START_S
 from tests.coordinator.test_grant_delivery import enrol_stores
-from tests.coordinator.test_grants import Chain
+from tests.coordinator.test_grants import Chain, restore_after_round
 
 OFFER = Offer("tea", print_cap=1_000, start_s=START_S + DAY_S, end_s=START_S + 9 * DAY_S)
 STORE_IDS = [f"deli-{index}" for index in range(20)]
@@ -111,6 +112,23 @@ def test_later_campaign_for_a_cap_that_is_wholly_granted():
     chain.apply_change(changes.SetCampaign(START_S, START_S + 3 * DAY_S, True))
     chain.advance_time(3 * DAY_S)
     assert describe_change(chain, changes.SetCampaign(START_S, START_S + 9 * DAY_S, True))[1]
+
+
+def test_print_cap_for_an_offer_that_retired_without_one():
+    chain = create_chain(replace(OFFER, print_cap=None), 2)
+    chain.apply_change(changes.RetireOffers(("tea",)))
+    message, needs_confirmation = describe_change(chain, OFFER)
+    assert "can exceed their print_cap: 'tea'" in message and not needs_confirmation
+
+
+def test_offer_that_retired_between_a_restore_and_the_finalization():
+    chain, _, resumption = restore_after_round()
+    retirement = ApplyChange("retirement", ADMIN_HASH, changes.RetireOffers(("tea",)))
+    chain.machine.apply_commands(chain.state.version.position + 1, [retirement], format_version=5)
+    chain.apply_change(replace(resumption, forfeits_caps=True))
+    chain.apply_change(changes.ConfirmCaps(resumption.epoch, includes_later_caps=True))
+    message, needs_confirmation = describe_change(chain, OFFER)
+    assert "can be granted twice: 'tea'" in message and needs_confirmation
 
 
 @pytest.mark.parametrize("day_count", [0, 2])

@@ -195,10 +195,11 @@ def test_raise_of_only_the_redemption_cap_goes_to_the_stores_with_print_quotas()
     assert sorted(chain.download_quota(each) for each in store_ids) == [(0, 0)] * 6 + [(450, 30)] * 2
 
 
-@pytest.mark.parametrize("restore_count", [1, 2])
-def test_store_that_was_offline_through_a_restore_gets_its_earlier_rounds_once(restore_count):
+@pytest.mark.parametrize(("restore_count", "format_version"), [(1, 6), (2, 6), (1, 5)])
+def test_store_that_was_offline_through_a_restore_gets_its_earlier_rounds_once(restore_count, format_version):
     chain = Chain(UNDATED)
     chain.download_quotas()
+    chain.machine.apply_commands(chain.state.version.position + 1, chain.plan_commands(), format_version)
     chain.grant_quotas()
     for _ in range(restore_count):
         copy = capture_settings(chain.state)

@@ -91,13 +91,15 @@ def start_holdout(
             _check_client_versions(csv_path, [record for record in records if record.store_id in totals])
         blocks = draw_blocks({key: row[0] for key, row in totals.items()}, segments, share, random.SystemRandom())
         drawn_ids = tuple(store_id for block in blocks for store_id in block.holdout_ids)
-        preview = session.client.preview_change(SetHoldout(drawn_ids, offer_ids))
+        start_s = session.client.get_status().time_s
+        preview = session.client.preview_change(
+            SetHoldout(drawn_ids, offer_ids, HoldoutDesign(start_s, uses_existing_system))
+        )
         check_consequences(preview.consequences, session.is_confirmed)
         if assignment is not None:
             click.echo(
                 f"The last holdout is now in {path.replace(path.with_stem(f'holdout-{assignment.start_s:.0f}'))}."
             )
-        start_s = session.client.get_status().time_s
         assignment = Assignment(
             start_s=start_s, offer_ids=offer_ids, uses_existing_system=uses_existing_system, blocks=blocks
         )

@@ -3,7 +3,8 @@
 Invariants:
 - An offer's prints never exceed its two limits in the last durable record, and those never exceed its quota. A start
   counts both limits as used. Only `close` saves the exact use.
-- Together the two leases are at most `MAX_LEASE_SHARE` of the quota, or one print. An inactive offer has none.
+- Together the two leases are at most `MAX_LEASE_SHARE` of the quota, or one print. An inactive offer has none,
+  and the private one ends where the pace would reach 0, because many stores lose their leases every night.
 - A record takes effect only after the markers of all earlier ones are deleted, so an older one is taken for a copy.
   A copy forfeits its quotas, and asks for later ones as another holder.
 - The private counters are secret. The reserve, its counters, and the time and size of each record depend only on
@@ -24,8 +25,9 @@ from numpy.typing import NDArray
 from fedbandit.client.quotas.quota_table import ROW, QuotaRecord, QuotaTable, RedemptionCounter, list_counts
 from fedbandit.client.results import Decision
 from fedbandit.client.storage.records import Records, Section
-from fedbandit.learning.arrays import IntArray
+from fedbandit.learning.arrays import BoolArray, IntArray
 from fedbandit.learning.store import pacing
+from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.quotas import HOLDER_ID_BYTES, QuotaCursor
 
@@ -40,7 +42,9 @@ MAX_PACE_FACTOR = 100
 IDLE_DURATION_REAL_S = 300.0
 """A lease that is not due by then shrinks to one print, because many stores switch their machines off at night."""
 REQUEST_CHECKOUT_COUNT = 100
-"""A lease of one print is the shared one for so many checkouts after a plan has named its offer."""
+"""A small quota has a shared lease only for so many checkouts after a plan has named its offer."""
+SCHEDULE_STEP_COUNT = 128
+"""In the shortest period, at least. The schedule's limits rise only at these public times."""
 GENERATION_REAL_S = 3_600.0
 MAX_REFUNDABLE_COUNT = 10_000
 BURST_LEASE_COUNT = 8
@@ -68,8 +72,8 @@ class QuotaBalances(QuotaTable):
         holder_id: None until a durable record has it.
         generation: That of the last durable record. See `ReportedHolder`.
         shared_limits: For each capped offer, how many more shared decisions the planner may make.
-        may_unblock_many: Public. It follows a start, a grant, an offer's start, the end of a reserve, or a burst. The
-            owner clears it.
+        may_unblock_many: Public. It follows a start, a grant, an offer's start, a step of the schedule, the end of a
+            reserve, or a burst. The owner clears it.
     """
 
     def __init__(
@@ -107,6 +111,7 @@ class QuotaBalances(QuotaTable):
         self._due_checkout_count = self._early_checkout_count = self._early_real_s = self._idle_s = math.inf
         self._unchanged_s = -math.inf, math.inf
         """The campaign times between which no offer starts or ends."""
+        self._schedule_s = -math.inf
         self._min_lease_size = self._burst_checkout_count = 0
         if record is not None and not is_original:
             self.forfeit_quotas()
@@ -242,7 +247,8 @@ class QuotaBalances(QuotaTable):
         sizes = np.clip(max_sizes - (shared_limits - rows["step_shared_count"]), 0, 1 if is_idle else size)
         private_counts, rows["planned_count"] = self._count_use()[0], rows["step_planned_count"]
         pending = self._pending = rows.copy()
-        pending["private_limit"] = private_counts + np.clip(quotas - rows["reserve"] - private_counts, 0, sizes)
+        left_counts = np.minimum(quotas - rows["reserve"] - private_counts, self._count_due_prints(is_active, step))
+        pending["private_limit"] = private_counts + np.clip(left_counts, 0, sizes)
         pending["shared_limit"] = shared_limits
         self._set_private_limits(np.minimum(rows["private_limit"], pending["private_limit"]))
         if self._has_changes:
@@ -278,13 +284,30 @@ class QuotaBalances(QuotaTable):
     def _is_busy(self) -> bool:
         return self._step.checkout_count >= self._due_checkout_count
 
+    def _count_due_prints(self, is_active: BoolArray, step: Step) -> IntArray:
+        """Return how many more prints the pace allows until the next time on a public grid."""
+        rows, quotas = self._rows, self._compute_print_quotas()
+        is_paced = is_active & (quotas > 0) & (rows["start_s"] < rows["end_s"]) & np.isfinite(rows["end_s"])
+        if not is_paced.any():
+            return quotas
+        min_duration_s = float((rows["end_s"] - rows["start_s"])[is_paced].min())
+        interval_s = 2.0 ** math.floor(math.log2(min_duration_s / SCHEDULE_STEP_COUNT))
+        time_s = find_next_slot_s(0.0, interval_s, step.campaign_s)
+        self.may_unblock_many |= time_s != self._schedule_s
+        self._schedule_s, base_counts = time_s, rows["base_counts"][:, 0]
+        columns = quotas - base_counts, rows["redemptions"], rows["start_s"], rows["end_s"], rows["percent"] / 100
+        limits = base_counts + pacing.Schedule.create(*columns).compute_print_limits(time_s)
+        due_counts: IntArray = np.where(is_paced, limits - sum(self._count_use()), quotas)
+        return due_counts
+
     def _plan_shared_limits(self, quotas: IntArray, max_sizes: IntArray, size: int, step: Step) -> IntArray:
         """Also release the reserves that are no longer needed."""
         rows = self._rows
         shares = pacing.compute_shared_share(rows["start_s"], rows["end_s"], step.campaign_s)
         reserves = np.minimum(rows["reserve"], (shares * quotas).astype(np.int64))
         is_requested = step.checkout_count < rows["request_expiry_count"]
-        sizes = np.minimum(np.where(max_sizes == 1, is_requested, max_sizes // 2), size)
+        sizes = np.minimum(np.where(max_sizes == 1, 1, max_sizes // 2), size)
+        sizes *= is_requested | (max_sizes >= MIN_LEASE_COUNT)
         sizes = np.clip(reserves - rows["step_shared_count"], 0, sizes)
         limits, old_limits = rows["step_shared_count"] + sizes, rows["durable_shared_limit"]
         lowered = np.flatnonzero((limits < old_limits) & (sizes <= 1)).tolist()

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.caps.recipients import StoreSelector
 from fedbandit.coordinator.caps.records import CAP_NAMES, WEIGHTS, CapHistory, OfferGrant, Round, get_caps
+from fedbandit.coordinator.caps.suspension import is_offer_suspended
 from fedbandit.coordinator.holdout.assignment import uses_existing_system
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import Change, Consequence, format_ids
@@ -37,6 +38,9 @@ def list_cap_consequences(state: CoordinatorState, change: Change, catalogue: Ca
         listed = {offer.offer_id: offer for offer in state.catalogue.offers}
         pairs = [(listed.get(offer.offer_id), offer) for offer in catalogue.offers if offer.has_cap]
         yield from _describe_added_caps(state, pairs)
+        yield from _describe_returning_offers(
+            state, [new.offer_id for old, new in pairs if old is None and new.print_cap]
+        )
         yield from _describe_used_caps(state, catalogue, pairs)
         yield from _describe_offer_changes(state, catalogue, pairs)
     elif isinstance(change, changes.UpsertStores | changes.SetHoldout):
@@ -63,6 +67,28 @@ def _describe_added_caps(state: CoordinatorState, pairs: list[tuple[Offer | None
             f"Offers that can exceed their new print_cap: {format_ids(offer_ids)}. It does not count {earlier}the "
             "prints of stores that are offline now. For an exact cap, pause the offer and add one with a new offer_id.",
             needs_confirmation=has_started,
+        )
+
+
+def _describe_returning_offers(state: CoordinatorState, offer_ids: list[str]) -> Iterator[Consequence]:
+    """An offer without a `CapHistory` had no cap at its retirement, or retired before cluster version 6."""
+    offer_ids = [each for each in offer_ids if each in state.offer_numbers and each not in state.cap_histories]
+    confirmations = state.cap_confirmations
+    lost_ids = [
+        each
+        for each in offer_ids
+        if confirmations.offer_epochs.get(each, 0) < confirmations.forfeit_epoch and not is_offer_suspended(state, each)
+    ]
+    if lost_ids:
+        yield Consequence(
+            f"Retired offers whose print_cap can be granted twice: {format_ids(lost_ids)}. A restore has lost grants, "
+            "and no record shows whether these offers had a cap then. Use a new offer_id.",
+            needs_confirmation=True,
+        )
+    if state.contacts and (uncounted_ids := set(offer_ids).difference(lost_ids, state.offer_grants)):
+        yield Consequence(
+            f"Retired offers that can exceed their print_cap: {format_ids(uncounted_ids)}. It does not count the "
+            "prints of a time without a cap. For an exact total, use a new offer_id."
         )
 
 

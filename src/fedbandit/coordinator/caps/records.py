@@ -4,7 +4,7 @@ Invariants:
 - An offer's `OfferGrant` is at least the sum of all quotas that any store has received or can still receive.
 - A store's quota in a round goes to at most one holder.
 - A round is served only after the settings of a majority include it. From then on it belongs to the store's holder at
-  that time, or else to its first one, also after a restore.
+  that time, also after a restore, or else to its first one in that epoch.
 - A round stays until its offers are archived. Only beyond the limits of `transitions` can it go earlier.
 """
 

@@ -101,7 +101,9 @@ def suspend_grants(state: CoordinatorState) -> None:
     old, new = state.quotas, QuotaState(earlier_round_counts=list_round_counts(state))
     if state.log_format_version >= 6:
         rounds = tuple(each for each in old.rounds if each.number <= old.released_count)
-        new.earlier_states = old.earlier_states | {state.version.epoch: replace(old, rounds=rounds, earlier_states={})}
+        details = {each.number: RoundDetails(state.time_ms, bytes(8 * len(each.rows))) for each in rounds}
+        earlier = replace(old, rounds=rounds, round_details=details | old.round_details, earlier_states={})
+        new.earlier_states = old.earlier_states | {state.version.epoch: earlier}
         _drop_earlier_states(new, state.time_ms)
     state.quotas, state.grant_status = new, "suspended"
 

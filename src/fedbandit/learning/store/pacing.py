@@ -14,7 +14,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from fedbandit.learning.arrays import FloatArray, Number
+from fedbandit.learning.arrays import FloatArray, IntArray, Number
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.cohorts import get_checkouts_per_s
 from fedbandit.learning.store.posterior import Refresh
@@ -99,6 +99,11 @@ class Schedule(NamedTuple):
         return cls(
             np.minimum(prints, UNLIMITED), np.minimum(redemptions, UNLIMITED), end_s, np.maximum(duration_s, 1.0)
         )
+
+    def compute_print_limits(self, now_s: float) -> IntArray:
+        """Return the use from which `compute_print_pace` is 0 because of its lead."""
+        shares = 1.0 - compute_time_share(self.end_s, self.duration_s, np.array(now_s)) + PACING.max_lead
+        return np.asarray(np.ceil(self.prints * shares), np.int64)
 
 
 def clip_negative(value: Number) -> Number:
