@@ -489,7 +489,7 @@ function parseState(text) {
   return { ...state, reports: state.reports.slice(state.reports.length - (state.reportCount ?? state.reports.length)) };
 }
 
-// `console.error` blocks while a pipe is full. A message is skipped during a write, and if it was logged within a minute.
+// `console.error` blocks while a console is stalled. A message is skipped during a write, and if it was logged within a minute.
 const errorLog = { isWriting: false, messages: new Set(), endS: 0 };
 function logError(message) {
   if (uptime() > errorLog.endS) [errorLog.messages, errorLog.endS] = [new Set(), uptime() + 60];

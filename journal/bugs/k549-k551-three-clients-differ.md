@@ -6,7 +6,7 @@ Found by independent testers (models). Each client had its own tests. tests/clie
 |---|---|
 | The Node.js terminal served a blocked offer once the list's directory was a dangling link, and read lists of any size | It follows the rules of `Blocklist`, and keeps the path that it has found. A list that is not UTF-8 still withholds everything, which is stricter |
 | Its queue had no limit | 200,000 reports, as in Python |
-| `console.error` blocks on a full pipe | One asynchronous write at a time, and each message once a minute |
+| `console.error` blocks on a console that nobody reads | One asynchronous write at a time, and each message once a minute |
 | It queued any text of up to 128 characters | It checks the ID's form or the check digit |
 | A key with a lone surrogate, or one above 1 MiB, disconnected a terminal | Terminals send its SHA-256. Refusing it would have raised into checkouts that `StoreClient` decides |
 | A long scan raised in `TerminalClient` and gave 400 at the agent; a decision ID with a line ending was unknown | All trim white space and return `UNKNOWN` for other text |

@@ -1,6 +1,7 @@
 """One table of scenarios for `StoreClient`, `TerminalClient` and examples/terminal.mjs."""
 
 import json
+import multiprocessing.connection
 import os
 import shutil
 import subprocess
@@ -306,7 +307,7 @@ def test_full_queue_of_the_node_terminal_drops_the_oldest_reports(agent, start_c
 
 
 @needs_node
-def test_node_terminal_decides_while_nobody_reads_its_errors(agent, tmp_path):
+def test_node_terminal_goes_on_while_nobody_reads_its_console():
     program = f"""
 import fs from "node:fs";
 import {{ Terminal }} from "{EXAMPLE_PATH.as_uri()}";
@@ -316,8 +317,12 @@ for (let index = 0; index < 300; index++) {{
 fs.writeSync(1, "done\\n");
 """
     command = ["node", "--input-type=module", "--eval", program]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+    descriptors = os.openpty()
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=descriptors[1]) as process:
         try:
+            assert multiprocessing.connection.wait([process.stdout], 60)
             assert process.stdout.readline() == b"done\n"
         finally:
             process.kill()
+            for descriptor in descriptors:
+                os.close(descriptor)
