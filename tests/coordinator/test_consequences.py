@@ -111,6 +111,7 @@ def test_harmful_change_is_refused_with_its_offers(listed, change, expected):
         (RUNNING, import_offers(create_offer(4, 11, "jam"))),
         (RUNNING, import_offers(create_offer(0, 7, "jam"), retires_others=True)),
         (UNDATED, import_offers(replace(UNDATED, end_s=NOW_S - DAY_S), copied_fields=("name", "value"))),
+        (RUNNING, import_offers(create_offer(-3, 1, value=2.0), copied_fields=("name", "start_s"))),
         (create_offer(4, 11), import_offers(create_offer(5, 12))),
         (create_offer(-10, -3), import_offers(create_offer(4, 11))),
         (create_offer(-10, -3), import_offers(create_offer(-10, -3, name="Corrected"))),

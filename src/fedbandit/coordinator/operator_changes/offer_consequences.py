@@ -253,4 +253,4 @@ def _is_deliberately_earlier_end(old: Offer, offer: Offer, copied_fields: Sequen
     if _get_dates(old)[:2] != _get_dates(offer)[:2] or end_s >= old_end_s:
         return False
     names_start = bool(offer.start_s or offer.local_start_s) and "start_s" not in copied_fields
-    return names_start or not copied_fields or "value" in copied_fields
+    return names_start or not copied_fields or "name" in copied_fields or "value" in copied_fields
