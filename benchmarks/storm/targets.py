@@ -61,10 +61,15 @@ def start_fedbandit(chain: Chain, cpu_sets: CpuSets) -> Iterator[Target]:
 class NoCore:
     """The `CoreLoad` of a worker that answers every request itself."""
 
+    lacks_descriptors = is_closing = False
+
     def get_queue_share(self) -> float:
         return 0.0
 
     def get_queued_count(self) -> int:
+        return 0
+
+    def get_queued_weight(self) -> int:
         return 0
 
     def read_core_cpu_s(self) -> float:
