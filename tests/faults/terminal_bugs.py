@@ -42,11 +42,11 @@ def skip_refresh_after_decision() -> None:
 
 def stop_downloads_after_new_offer() -> None:
     """Once its catalogue has grown, the agent waits for ever for a reply, as after a hold that was lost."""
-    get_next_request_s = Engine._get_next_request_s
+    get_next_request_s, handle_result = Engine._get_next_request_s, Engine._handle_result
 
-    def get_next_request_or_never_s(self) -> float:
+    def is_lost(self) -> bool:
         view = self.store.decider.view
-        is_lost = view is not None and len(view.catalogue.offers) > len(self.store.config.catalogue.offers)
-        return math.inf if is_lost else get_next_request_s(self)
+        return view is not None and len(view.catalogue.offers) > len(self.store.config.catalogue.offers)
 
-    Engine._get_next_request_s = get_next_request_or_never_s
+    Engine._get_next_request_s = lambda self: math.inf if is_lost(self) else get_next_request_s(self)
+    Engine._handle_result = lambda self, *arguments: None if is_lost(self) else handle_result(self, *arguments)

@@ -9,6 +9,7 @@ import dataclasses
 import operator
 from collections.abc import Iterable, Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedbandit.coordinator.audit.trail import merge_trails
@@ -106,6 +107,7 @@ def capture_settings(state: CoordinatorState, store_ids: Iterable[str] | None = 
         round_counts=list_round_counts(state),
         grant_copy_names=list_copy_names(state),
         cap_confirmations=state.cap_confirmations,
+        max_past_limit=state.max_past_limit or UNSET,
     )
 
 
@@ -287,6 +289,7 @@ def _write_settings(state: CoordinatorState, settings: Settings) -> None:
     holdout_offer_ids = settings.holdout_offer_ids if has_other_holdout else None
     keys = settings.aggregator_keys or None
     state.raise_cluster_version(settings.cluster_version)
+    state.max_past_limit = max(state.max_past_limit, settings.max_past_limit or 0)
     state.gateways, state.store_urls = settings.gateways, settings.store_urls
     plan = Plan(ChangeSummary(), accounts, catalogue, None, holdout_offer_ids, keys, settings.default_budget)
     write_plan(state, dataclasses.replace(plan, holdout_design=settings.holdout_design))

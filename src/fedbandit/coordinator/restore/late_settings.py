@@ -9,6 +9,7 @@ import operator
 from collections.abc import Iterable, Iterator, Sequence
 from typing import TypeVar, assert_never
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedbandit.coordinator.holdout.assignment import HoldoutDesign
@@ -138,6 +139,7 @@ def combine_settings(late: Settings, current: Settings) -> Settings:
             if (gateway := copies[_find_newer_index(copies, name, "gateway")].gateways.get(name)) is not None
         },
         cluster_version=max(each.cluster_version for each in copies),
+        max_past_limit=max(each.max_past_limit or 0 for each in copies) or UNSET,
         store_urls=select_copy("store_urls").store_urls,
     )
 

@@ -67,6 +67,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     grant_copy_names: tuple[str, ...] | None = None
     """While grants are suspended, the replicas for whose earlier copies this one can stand in."""
     cap_confirmations: CapConfirmations = CapConfirmations()
+    max_past_limit: int | msgspec.UnsetType = msgspec.UNSET
+    """Unset for 0, so that a log record does not have it before cluster version 6."""
 
     @property
     def last_change(self) -> ChangePosition:

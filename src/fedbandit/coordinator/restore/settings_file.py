@@ -96,7 +96,7 @@ def _encode_frames(settings: Settings, previous: Settings | None, cluster_id: st
     fields = {
         name: msgspec.Raw(encode_message(value))
         for name, value in _list_small_fields(settings).items()
-        if previous is None or value != previous_fields[name]
+        if previous is None or value != previous_fields.get(name)
     }
     known = {} if previous is None else {each.start_ms: each for each in previous.results.periods}
     periods = [each.start_ms if known.get(each.start_ms) == each else each for each in settings.results.periods]
@@ -115,7 +115,8 @@ def _select_new_writes(settings: Settings, previous: Settings | None) -> dict[st
 
 def _list_small_fields(settings: Settings) -> dict[str, object]:
     results = replace(settings.results, periods=())
-    return asdict(replace(settings.omit_stores(), write_epochs={}, results=results, audit_trail=()))
+    fields = asdict(replace(settings.omit_stores(), write_epochs={}, results=results, audit_trail=()))
+    return {name: value for name, value in fields.items() if value is not msgspec.UNSET}
 
 
 def _decode_updates(content: bytes, description: str, skips_stores: bool) -> tuple[str, Settings]:
