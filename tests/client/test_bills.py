@@ -367,3 +367,29 @@ def test_import_tells_refused_redemptions_from_repeated_ones(store, tmp_path):
         )
     assert "2 already recorded" in result.stdout
     assert "1 redemptions are in no total" in result.stderr and codes[0] in result.stderr
+
+
+def test_withdrawal_that_a_restored_store_repeats_counts_once(store, tmp_path):
+    store.client.select_offer(["apple"])
+    store.client.select_offer(["apple"], checkout_id=(checkout_id := f"c{1:024x}-1"))
+    store.client.close()
+    shutil.copytree(store.directory, tmp_path / "backup")
+    for _ in range(2):
+        shutil.rmtree(store.directory)
+        shutil.copytree(tmp_path / "backup", store.directory)
+        store.start_client()
+        store.client.withdraw_checkout(checkout_id)
+        store.client.close()
+        export_totals(store, tmp_path / "exports")
+    assert sum_by_day(tmp_path / "exports") == {(get_day(store.clock.true_s), "apple"): (1, 0)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fingerprints' key is lost with the database")
+def test_redemption_that_is_repeated_after_the_loss_of_a_store_without_a_grant_counts_once(store, tmp_path):
+    for _ in range(2):
+        store.client.record_outcome(Coupon.parse_reference(f"{PREFIX}-0").code, True)
+        store.client.close()
+        export_totals(store, tmp_path / "exports")
+        shutil.rmtree(store.directory)
+        store.start_client()
+    assert sum_by_day(tmp_path / "exports") == {(get_day(store.clock.true_s), ""): (0, 1)}

@@ -20,7 +20,7 @@ MAX_CELL_LENGTH = 30_000
 _MAX_PART_FINGERPRINT_LENGTH = 2_000 * FINGERPRINT_LENGTH
 _PART_PATTERN = re.compile(
     rf"[rR]([0-9a-fA-F]{{{2 * SERIES_ID_BYTES}}})-([0-9]{{1,18}})(?::(-?[0-9]{{1,15}}):(-?[0-9]{{1,15}}))?"
-    rf"(?:/((?:[MPRr][A-Za-z0-9_-]{{{FINGERPRINT_LENGTH - 1}}})++))?"
+    rf"(?:/((?:[MPRrW][A-Za-z0-9_-]{{{FINGERPRINT_LENGTH - 1}}})++))?"
 )
 """No spreadsheet program takes it for a number or a date."""
 
@@ -37,13 +37,16 @@ class Part(NamedTuple):
 
 
 def compute_fingerprint(secret: bytes, store_tag: str, decision_id: str, is_redemption: bool, step: int) -> str:
-    """Return a letter and 66 bits of a hash. R is a redemption, r its correction, P a print, and M a moved terminal's.
+    """Return a letter and 66 bits of a hash. R is a redemption, and r its correction.
 
+    P is a print, M a moved terminal's, and W a withdrawal.
     Without the store's `secret`, a redemption cannot be matched with a coupon code or a customer. A print's hash has no
     key, because it must be the same in two stores, and whoever has the code has the printed offer too.
     """
     if is_redemption:
         letter = "R" if step > 0 else "r"
+    elif step < 0:
+        letter = "W"
     else:
         letter = "M" if (coupon := Coupon.parse_reference(decision_id)) and coupon.store_tag != store_tag else "P"
     digest = hashlib.blake2b(decision_id.encode(), key=secret * is_redemption, person=b"totals", digest_size=9).digest()

@@ -193,7 +193,8 @@ class TotalsSum:
         counts[min(+counts, key=lambda row: (not row[2], row[1], row))] -= 1
         for (store_id, day, offer_id), count in counts.items():
             if count and day >= str(self._first_day):
-                self._add_counts(store_id, day, {offer_id: (0, -count) if event[0] == "R" else (-count, 0)})
+                correction = {"R": (0, -count), "P": (-count, 0), "W": (count, 0)}[event[0]]
+                self._add_counts(store_id, day, {offer_id: correction})
                 self.repeated_count += count
 
     def _add_counts(self, store_id: str | None, day: str, counts: dict[str | None, tuple[int, int]]) -> None:
@@ -248,7 +249,7 @@ def _parse_parts(path: Path, row: TotalsRow) -> list[Part]:
 
 
 def _get_event(fingerprint: str) -> str:
-    return ("R" if fingerprint[0] in "Rr" else "P") + fingerprint[1:]
+    return {"r": "R", "M": "P"}.get(fingerprint[0], fingerprint[0]) + fingerprint[1:]
 
 
 def _group_events(days: list[tuple[str, _Series]], moved_events: set[str]) -> dict[str, _EventCounts]:

@@ -231,7 +231,7 @@ class OpenDecisions:
         offer_id, decision_s = self._decode_entry(block, index)
         self._learner.remove_decision(offer_id, decision_s, block.levels[index])
         offer_id = offer_id or block.uncoded_offer_ids.get(index, "")
-        self.totals.add_count(day or self.find_day(decision_s), offer_id, False, -1, None)
+        self.totals.add_count(day or self.find_day(decision_s), offer_id, False, -1, decision_id)
         return True
 
     def evict_blocks(self, now_s: float, unsaved: Records, excess_s: float = 0.0) -> None:
