@@ -1,4 +1,4 @@
-"""The latest counts that a restored store could make again: redemptions, withdrawals, and the prints that terminals report.
+"""The latest counts that a restored store could make again: redemptions, withdrawals and offline prints.
 
 An export has a fingerprint of each, by which the sum counts a repeated one once.
 """
