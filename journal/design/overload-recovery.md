@@ -40,3 +40,14 @@ Admission control drops SYNs, which carry no credential.
 The mark alone failed. With 40,000 stores resending, the command connected, but no core answered its health probe within 3 s: a window of 4,000 resends is 128,000
 increments. With resends weighted by their increments, five pauses through the admin client took 3 to 11 s. All servers and the load shared three cores, on which
 `fedbandit offers pause --help` took 6 s and whole commands 22 to 63 s. Nothing was measured with dedicated cores.
+
+## Measured
+
+`benchmarks.storm --stores 1500 --enrolled 1500 --window 3 --replicas 1 --cores 2 --gateways 1`, three alternating runs each, shows no cost below capacity.
+
+| | Before | After |
+|---|---|---|
+| p99 | 0.167, 0.185, 0.149 s | 0.159, 0.166, 0.177 s |
+| The gateway's CPU time for an exchange | 634, 601, 629 µs | 620, 546, 648 µs |
+
+In one run, 1,500 downloads needed 85 s of a 1 Mbit/s link. `status` and `/readyz` failed meanwhile, the gateway ended the link after 30 s and refused 937 requests, and it served again at once.
