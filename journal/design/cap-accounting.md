@@ -15,6 +15,8 @@ which it printed too much. No checker had a lower bound. Quota and use were kept
 | Not granted yet | The schedule is for what is left, and asks only the offer's own stores | A restore without its settings, by `--forfeit` |
 
 Stores still report no use. `tests/client/cap_model.py` draws histories and checks both bounds on the real planner, state machine and clients.
+With 13 fixes undone one at a time, its 28 histories found 11. They missed silence measured over the whole chain, and the coordinator's part of `time correct`,
+which have their own tests. The model was changed three times after it had missed undone fixes, so that count is not held out.
 
 ## Options
 

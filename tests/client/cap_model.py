@@ -315,7 +315,7 @@ class CapModel:
         self.import_flyer(number)
         budget = self.budget
         budget.counts_by_tick, budget.counts_by_store, first_use_count, tick = [], Counter(), budget.use_count, 0
-        names = self.random.sample(EVENTS, 4)
+        names = self.random.sample(EVENTS, self.random.choice([0, 2, 5]))  # Losses can hide a poor spread.
         event_ticks = {self.random.randrange(RUN_TICK_COUNT - QUIET_TICK_COUNT): name for name in names}
         while self.now_s < self.offer.end_s:
             is_quiet = self.now_s > self.offer.end_s - (QUIET_TICK_COUNT + 0.5) * TICK_S
