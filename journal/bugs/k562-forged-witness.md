@@ -5,4 +5,4 @@
 - **Fix.** Replicas sign with `shared.key`, which is derived from the authority's key and written with their certificates. `certificates rotate-authority` replaces it. A replica without the file keeps the old key, but takes a witness only from an authenticated store, and `status` warns.
 - **Test.** `test_holder_of_a_backup_cannot_stop_the_cluster`.
 - **Rejected.** A key in the replicated state would have to be stripped from backups, and a restore could then not verify the witness of a higher epoch. Requiring a token with the secret key too would hide a rollback to before a rotation.
-- **Cost.** While replicas have different keys, as during that rolling restart, one ignores another's witnesses. So does an image from before the key.
+- **Cost.** While replicas have different keys, as during that rolling restart, one ignores another's witnesses.

@@ -94,3 +94,4 @@ def test_import_warns_of_an_offer_whose_limits_leave_it_no_store(tmp_path):
         for options in (["--dry-run"], ["--confirm"]):
             output = chain.run_command("offers", "import", path, *options)
             assert "no store serves" in output and "their tags or store_ids: 'a', 'c'. " in output
+            assert "segments ['rural'] and tags ['deli']" in output

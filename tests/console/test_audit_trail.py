@@ -94,7 +94,8 @@ def test_new_kind_of_change_is_recorded_without_its_secrets():
         accounts: tuple
         printers: dict
 
-    state = dataclasses.make_dataclass("State", ["time_ms", "printers"])(0, {"p": Printer("a", b"1", "x")})
+    state_type = dataclasses.make_dataclass("State", ["time_ms", "log_format_version", "printers"])
+    state = state_type(0, 6, {"p": Printer("a", b"1", "x")})
     plan = NewPlan((), {"p": Printer("b", b"2", "y")})
     entry = reports.convert_entry(differences.build_entry(state, changes.RevokePreviousTokens(), plan, ORIGIN))
     secrets = {"digest": REDACTED, "api_token": REDACTED}

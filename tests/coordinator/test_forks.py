@@ -4,9 +4,12 @@ import os
 import random
 import sqlite3
 
+import hypothesis
 import pytest
+from hypothesis import given, strategies
 
 from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.coordinator.audit.id_lists import pack_ids, unpack_ids
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore import settings_report
 from fedbandit.coordinator.restore.epochs import capture_settings
@@ -18,6 +21,7 @@ from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
 from tests.coordinator.test_restore_histories import describe_state
@@ -152,6 +156,70 @@ def test_rotation_in_the_other_history_does_not_undo_a_revocation(tmp_path):
     accounts = fork.chain.state.accounts
     assert [accounts[key].token_hash for key in "ab"] == [None, hash_token("new-b")]
     assert accounts["b"].missing_count == 1
+
+
+def merge_histories(directory, common, lost, later):
+    fork = Fork(directory)
+    for change in common:
+        fork.apply_change(change)
+    fork.image = fork.chain.create_backup()
+    fork.apply_change(lost)
+    fork.save_settings()
+    fork.roll_back()
+    fork.apply_change(later)
+    report = fork.start_epoch()
+    assert not (report.overridden or report.skipped)
+    return fork
+
+
+def set_profiles(store_ids, profile):
+    enrolments = tuple(changes.Enrolment(each, "city", hash_token(each), 1_000) for each in store_ids)
+    return changes.UpsertStores(enrolments, dict.fromkeys(store_ids, profile))
+
+
+MANY_IDS = [f"store-{index}" for index in range(3_000)]
+
+
+@pytest.mark.parametrize(
+    ("common", "lost", "later"),
+    [
+        ([], changes.UpdateOffers(("tea",), value=5.0), changes.UpdateOffers(("tea",), value=7.0)),
+        (
+            [changes.UpdateOffers(("tea",), is_paused=True)],
+            changes.UpdateOffers(("tea",), is_paused=False),
+            changes.UpdateOffers(("tea", "coffee"), is_paused=True),
+        ),
+        (
+            [changes.RetireOffers(("tea",))],
+            changes.UpsertOffers((Offer("tea"),)),
+            changes.RetireOffers(("tea", "coffee")),
+        ),
+        (
+            [set_profiles(MANY_IDS, StoreProfile(tags=("alcohol",)))],
+            set_profiles(MANY_IDS[:1_500], StoreProfile()),
+            set_profiles(MANY_IDS[1_400:], StoreProfile(tags=("deli",))),
+        ),
+        ([], changes.SetStoreToken("a", hash_token("new")), changes.RotateStoreTokens({"a": hash_token("newest")})),
+    ],
+)
+def test_merge_equals_both_changes_in_their_order(tmp_path, common, lost, later):
+    merge_histories(tmp_path, common, lost, later).check_settings()
+
+
+@given(strategies.sets(strategies.text(min_size=1, max_size=64)))
+@hypothesis.settings(derandomize=True)
+def test_packed_ids_are_unpacked_whole(ids):
+    assert list(unpack_ids(pack_ids(ids))) == sorted(ids)
+
+
+def test_merge_keeps_the_part_of_a_value_that_the_later_change_only_copied(tmp_path):
+    common, lost = [set_profiles("a", StoreProfile("UTC", ("alcohol",)))], set_profiles("a", StoreProfile("UTC"))
+    fork = merge_histories(tmp_path, common, lost, set_profiles("a", StoreProfile("Asia/Tokyo", ("alcohol",))))
+    assert fork.chain.state.accounts["a"].profile == StoreProfile("Asia/Tokyo")
+    (tmp_path / "changes.sqlite").unlink()
+    common, lost = [changes.SetDefaultBudget(Budget(2_000))], changes.SetDefaultBudget(Budget(1_000))
+    fork = merge_histories(tmp_path, common, lost, changes.SetDefaultBudget(Budget(2_000, 3_600_000)))
+    assert fork.chain.state.default_budget == Budget(1_000, 3_600_000)
 
 
 def test_change_in_a_log_from_before_a_restore_is_named_once_if_the_later_epoch_overrides_it(tmp_path):

@@ -14,13 +14,22 @@ from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
 from fedbandit.coordinator.operator_changes.changes import UpdateOffers
-from fedbandit.coordinator.serving.witnesses import build_witness, derive_witness_key, find_rollback, sign_witness
+from fedbandit.coordinator.serving.witnesses import (
+    build_witness,
+    derive_witness_key,
+    find_rollback,
+    load_witness_key,
+    sign_witness,
+)
 from fedbandit.coordinator.state.commands import ReportRollback
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
 from fedbandit.protocol.view import KnownSections, ViewVersion
+from fedbandit.replication.certificates import create_authority
+from fedbandit.server.config import load_replica_config
+from fedbandit.server.deployment import issue_certificates
 from fedbandit.server.local_cluster import LocalCluster
 from tests.client.harness import FixedPlanner
 from tests.console.harness import submit_change
@@ -148,3 +157,19 @@ def test_single_replica_on_an_old_copy_of_its_whole_disk_stops_until_a_forced_st
         store.request_sync()
         wait_until(lambda: admin.get_status().merged_count >= store.get_status().acknowledged_sequence)
         assert isinstance(client.download("store-1"), ViewReply)
+
+
+def test_image_with_the_previous_key_accepts_a_witness_but_the_previous_key_forges_none(tmp_path):
+    config = load_replica_config(create_test_deployment(tmp_path, replica_count=1).replica_config_paths[0])
+    config.shared_key_path.unlink()
+    keys = [load_witness_key(config)[0]]
+    for name in ("first", "second"):
+        authority = create_authority(name)
+        issue_certificates(authority, config)
+        issue_certificates(authority, config)
+        keys.append(load_witness_key(config)[0])
+    image, coordinator = InMemoryCoordinator(), InMemoryCoordinator()
+    coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
+    witnesses = [build_witness(coordinator.state, coordinator.state.accounts["a"], key) for key in keys]
+    accepted = [[bool(find_rollback(image.state, "a", each, key)) for each in witnesses] for key in keys]
+    assert accepted == [[True, True, False], [False, True, True], [False, False, True]]

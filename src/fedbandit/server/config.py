@@ -29,6 +29,8 @@ SLOW_HANDSHAKE_TIMEOUT_S = 60.0
 LOG_REQUESTS_PER_ROUND = 1.25
 """A round of group commit fails after this many request timeouts of the log."""
 
+SHARED_KEY_BYTES = 32
+
 
 class ReplicaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """Relative paths start at the directory of the configuration file."""
@@ -114,3 +116,12 @@ def load_replica_config(path: Path) -> ReplicaConfig:
         settings_path=str(directory / config.settings_path),
         replication=config.replication.resolve_paths(directory),
     )
+
+
+def read_shared_keys(config: ReplicaConfig) -> list[bytes]:
+    """Return the current secret and then the previous one, as far as the replica has them."""
+    try:
+        content = config.shared_key_path.read_bytes()
+    except FileNotFoundError:
+        return []
+    return list(filter(None, (content[:SHARED_KEY_BYTES], content[SHARED_KEY_BYTES:])))

@@ -28,6 +28,7 @@ from fedbandit.server.config import (
     DEFAULT_SNAPSHOT_INTERVAL_BYTES,
     ReplicaConfig,
     load_replica_config,
+    read_shared_keys,
 )
 
 CA_CERTIFICATE_FILE_NAME = "ca.crt"
@@ -102,7 +103,8 @@ def issue_certificates(
     public_names: Sequence[str] = (),
 ) -> None:
     """Write the replica's HTTPS and peer certificates, each followed by `chain`, and the secret that all share."""
-    write_atomically(config.shared_key_path, authority.derive_key(b"fedbandit replicas"))
+    keys = dict.fromkeys([authority.derive_key(b"fedbandit replicas"), *read_shared_keys(config)])
+    write_atomically(config.shared_key_path, b"".join(list(keys)[:2]))
     server = certificates.issue_server_certificate(authority, config.name, [config.host, *public_names])
     server.save(Path(config.certificate_path), Path(config.key_path), chain)
     peer = certificates.issue_peer_certificate(authority, config.name, [config.host])

@@ -13,8 +13,9 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from fedbandit.coordinator.audit.id_lists import pack_ids
 from fedbandit.coordinator.audit.trail import MAX_HEAD_BYTES, AuditEntry, Interface
-from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, RetireOffers, UpdateOffers
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.users.records import User
 
@@ -22,6 +23,9 @@ MAX_LISTED_STORE_COUNT = 1_000
 MAX_DIFFERENCE_BYTES = 1024 * 1024
 MAX_REQUEST_ITEM_COUNT = 20
 REDACTED = "(secret)"
+UNLISTED_KIND = "unlisted"
+"""From cluster version 6, a last line of this kind has the `ids` that the change has written and no difference lists:
+the stores beyond the limit, and the named offers that already had the value. Only a merge of two histories reads it."""
 
 _SCALAR_TYPES = (str, int, float, type(None))
 _SECRET_WORDS = ("token", "secret", "password", "private")
@@ -63,7 +67,28 @@ def build_entry(state: CoordinatorState, change: Change, plan: Any, origin: Orig
     if not pairs:
         differences = [Difference("request", "", None, _convert_value(change, MAX_REQUEST_ITEM_COUNT))]
     count = max(1, len(pairs) + len(accounts) - len(listed))
+    if state.log_format_version >= 6:
+        differences = itertools.chain(differences, _describe_unlisted(change, pairs, accounts[len(listed) :]))
     return encode_entry(origin, state.time_ms, str(change.__struct_config__.tag), differences, count)
+
+
+def _describe_unlisted(change: Change, pairs: list[_Pair], accounts: list[Any]) -> Iterator[Difference]:
+    ids, groups = [account.store_id for account in accounts], None
+    if isinstance(change, UpdateOffers | RetireOffers) and (pairs or len(change.offer_ids) > MAX_REQUEST_ITEM_COUNT):
+        ids = list(set(change.offer_ids).difference(key for _, key, _, _ in pairs))
+        is_update = isinstance(change, UpdateOffers)
+        groups = (
+            [each for each in ("is_paused", "value") if getattr(change, each) is not None] if is_update else ["listing"]
+        )
+    if ids:
+        yield Difference(UNLISTED_KIND, "", None, {"ids": pack_ids(ids), "groups": groups})
+
+
+def split_lines(entry: AuditEntry) -> tuple[list[bytes], bytes | None]:
+    """Return the lines of the differences, and the one of `UNLISTED_KIND`."""
+    lines = (entry.head + entry.overflow).splitlines()
+    has_unlisted = lines and lines[-1].startswith(b'{"kind":"%b"' % UNLISTED_KIND.encode())
+    return (lines[:-1], lines[-1]) if has_unlisted else (lines, None)
 
 
 def encode_entry(

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal, get_args
 import msgspec
 from msgspec import Meta
 
-from fedbandit.coordinator.audit.differences import Difference
+from fedbandit.coordinator.audit.differences import Difference, split_lines
 from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail, Interface
 from fedbandit.coordinator.operator_changes.changes import Change
 from fedbandit.coordinator.users.user_changes import normalize_name
@@ -104,7 +104,7 @@ async def select_entries(trail: AuditTrail, query: AuditQuery) -> list[AuditEntr
 
 def convert_entry(entry: AuditEntry, object_id: str | None = None, max_count: int | None = None) -> ChangeEntry:
     """List at most `max_count` differences, and with `object_id` only its own."""
-    lines = (entry.head + entry.overflow).splitlines()
+    lines, _ = split_lines(entry)
     omitted_count = entry.difference_count - len(lines)
     if object_id is not None:
         pattern = _encode_id(object_id)

@@ -48,7 +48,7 @@ class _Effect(enum.Enum):
     PAUSED = "Offers that are not served, because they are still paused: {ids}. Resume them to serve them."
     NO_STORES = (
         "Offers that no store serves, because none with a valid token matches their segments and also their tags or "
-        "store_ids: {ids}. Correct these, or first import the stores."
+        "store_ids: {ids}. The first has {limits}. Correct these, or first import the stores."
     )
     CUT_BY_CAMPAIGN = "Offers that stop at the campaign's end, before their own: {ids}. Extend it to serve them longer."
     RETIRED_EARLY = (
@@ -217,7 +217,9 @@ def list_offer_consequences(state: CoordinatorState, change: Change, catalogue: 
         offer_ids[effect, needs_confirmation].append(offer_id)
     for key in ((effect, needs_confirmation) for effect in _Effect for needs_confirmation in (True, False)):
         if key in offer_ids:
-            yield Consequence(key[0].value.format(ids=format_ids(offer_ids[key])), needs_confirmation=key[1])
+            first_id = min(offer_ids[key])
+            limits = next((_describe_limits(each) for each in catalogue.offers if each.offer_id == first_id), "")
+            yield Consequence(key[0].value.format(ids=format_ids(offer_ids[key]), limits=limits), key[1])
     if isinstance(change, changes.UpsertOffers):
         yield from map(Consequence, _list_import_warnings(state, change, catalogue))
 
@@ -245,6 +247,11 @@ def _get_dates(offer: Offer) -> tuple[float | None, ...]:
 
 def _get_limits(offer: Offer) -> tuple[tuple[str, ...], ...]:
     return offer.segments, offer.tags, offer.store_ids
+
+
+def _describe_limits(offer: Offer) -> str:
+    pairs = zip(("segments", "tags", "store_ids"), _get_limits(offer), strict=True)
+    return " and ".join(f"{name} {list(values[:5])}" for name, values in pairs if values)
 
 
 def _is_deliberately_earlier_end(old: Offer, offer: Offer, copied_fields: Sequence[str]) -> bool:

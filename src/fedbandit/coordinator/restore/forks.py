@@ -6,12 +6,14 @@ Invariants:
   its present epoch, so the result is an ordinary copy of the settings that includes the state's.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from fedbandit.coordinator.audit.differences import Difference
+from fedbandit.coordinator.audit.differences import Difference, split_lines
+from fedbandit.coordinator.audit.id_lists import unpack_ids
 from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail
 from fedbandit.coordinator.operator_changes.operator_commands import RETAINED_OUTCOME_COUNT
 from fedbandit.coordinator.restore.epochs import SETTING_NAMES, get_store_settings
@@ -19,9 +21,13 @@ from fedbandit.coordinator.restore.late_settings import CHAIN_ID, STORE_FIELDS, 
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile
 
 Field = tuple[str, str | None]
-"""A group of `late_settings` and an ID. None stands for the IDs that a long audit entry omits."""
+"""A group of `late_settings`, or GROUP.NAME for a part of its value, and an ID. None stands for unknown IDs."""
+_WriteTimes = tuple[dict[Field, int], dict[Field, int]]
+"""Of the copy's history, and of the current one."""
+StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 _OFFER_GROUPS = tuple(name for name in Offer.__struct_fields__ if name != "number")
 _STORE_FIELDS = STORE_FIELDS | {"token": ("token_hash", "previous_token_hash")}
@@ -35,7 +41,7 @@ _GROUPS_BY_SETTING = {
     "store_urls": "store_urls",
 }
 _ROTATION_ACTIONS = ("rotate_store_tokens", "revoke_previous_tokens")
-_decode_differences = msgspec.json.Decoder(Difference).decode_lines
+_decode_difference = msgspec.json.Decoder(Difference).decode
 
 
 def find_fork(trail: AuditTrail, other: AuditTrail) -> tuple[int, int] | None:
@@ -61,22 +67,27 @@ def compute_write_times(entries: Iterable[AuditEntry]) -> dict[Field, int]:
     """Return the logged time of the last of `entries` that wrote each field."""
     times_ms: dict[Field, int] = {}
     for entry in sorted(entries, key=lambda entry: entry.time_ms):
-        differences = _decode_differences(entry.head + entry.overflow)
+        lines, unlisted_line = split_lines(entry)
+        differences = list(map(_decode_difference, lines))
         fields = [field for difference in differences for field in _list_written_fields(entry.action, difference)]
-        if len(differences) < entry.difference_count:
+        if unlisted_line and (unlisted := _decode_difference(unlisted_line).new):
+            groups = unlisted["groups"] or {group for group, key in fields if key != CHAIN_ID}
+            fields += [(group, key) for key in unpack_ids(unlisted["ids"]) for group in groups]
+        elif len(differences) < entry.difference_count:
             fields += [(group, None) for group, _ in fields]
         times_ms |= dict.fromkeys(fields, entry.time_ms)
     return times_ms
 
 
-def list_overridden_entries(trail: AuditTrail) -> list[AuditEntry]:
+def list_overridden_entries(trail: AuditTrail, merged_ids: Container[str] = ()) -> list[AuditEntry]:
     """Return the changes whose value an *earlier* change of a later epoch has replaced.
 
-    A log that was rolled back to before a restore goes on in its old epoch, and the later epoch has priority.
+    A log that was rolled back to before a restore goes on in its old epoch, and the later epoch has priority. The
+    commands of `merged_ids` have a later epoch only through a merge, in which the later change has won.
     """
     last_entries: dict[Field, AuditEntry] = {}
     overridden: dict[Field, AuditEntry] = {}
-    for entry in trail:
+    for entry in (each for each in trail if each.command_id not in merged_ids):
         for field in compute_write_times([entry]):
             previous = overridden.pop(field, None) or last_entries.get(field)
             if previous is not None and previous.epoch < entry.epoch and previous.time_ms > entry.time_ms:
@@ -90,7 +101,10 @@ def merge_fork(copy: Settings, current: Settings, fork: tuple[int, int]) -> Sett
     entries = list_missing_entries(copy.audit_trail, current.audit_trail, fork)
     own_entries = list_missing_entries(current.audit_trail, copy.audit_trail, fork)
     epoch, count = current.version.epoch, current.last_change.number
-    fields = _select_newer_fields(copy, current, compute_write_times(entries), compute_write_times(own_entries))
+    times_ms = compute_write_times(entries), compute_write_times(own_entries)
+    fields = list(_select_newer_fields(copy, current, *times_ms))
+    copy, combined_fields = _combine_parts(copy, current, times_ms)
+    fields += combined_fields
     new_writes: dict[str, dict[str, int]] = {}
     for group, key in fields if entries else ():
         new_writes.setdefault(group, {})[key] = epoch
@@ -129,6 +143,46 @@ def merge_fork(copy: Settings, current: Settings, fork: tuple[int, int]) -> Sett
             if name in new_writes.get("user", ())
         },
     )
+
+
+def _combine_parts(copy: Settings, current: Settings, times_ms: _WriteTimes) -> tuple[Settings, list[tuple[str, str]]]:
+    """Return `copy` with the values that both histories have a part in, and the fields of those values."""
+    accounts, own_accounts, fields = [], {each.store_id: each for each in current.accounts}, []
+    for account in copy.accounts:
+        key, own = account.store_id, own_accounts.get(account.store_id, account)
+        if account.profile != own.profile and all(("profile", key) in each for each in times_ms):
+            profiles = account.profile or EMPTY_PROFILE, own.profile or EMPTY_PROFILE
+            profile = _combine_struct(profiles, "profile", key, times_ms)
+            account = replace(account, profile=None if profile == EMPTY_PROFILE else profile)
+            fields.append(("profile", key))
+        if tokens := _combine_tokens((account, own), times_ms):
+            account = replace(account, token_hash=tokens[0], previous_token_hash=tokens[1])
+            fields.append(("token", key))
+        accounts.append(account)
+    budget, group = copy.default_budget, "default_budget"
+    if budget and current.default_budget and all((group, CHAIN_ID) in each for each in times_ms):
+        budget = _combine_struct((budget, current.default_budget), group, CHAIN_ID, times_ms)
+        fields.append((group, CHAIN_ID))
+    return replace(copy, accounts=accounts, default_budget=budget), fields
+
+
+def _combine_struct(values: tuple[StructT, StructT], group: str, key: str, times_ms: _WriteTimes) -> StructT:
+    def select_part(name: str) -> object:
+        positions = [(each.get((f"{group}.{name}", key), -1), each[group, key]) for each in times_ms]
+        return getattr(values[positions[1] >= positions[0]], name)
+
+    return replace(values[0], **{name: select_part(name) for name in values[0].__struct_fields__})
+
+
+def _combine_tokens(accounts: tuple[Account, Account], times_ms: _WriteTimes) -> tuple[bytes, bytes] | None:
+    """A rotation that is the last write overlaps with the token that the other history has given the store."""
+    key = accounts[0].store_id
+    for index, (newer, older) in enumerate((accounts, accounts[::-1])):
+        older_ms = max(times_ms[1 - index].get((group, key), -1) for group in ("token", "rotation"))
+        is_rotated = times_ms[index].get(("token", key), -1) < older_ms < times_ms[index].get(("rotation", key), -1)
+        if is_rotated and newer.token_hash and newer.previous_token_hash and older.token_hash:
+            return newer.token_hash, older.previous_token_hash or older.token_hash
+    return None
 
 
 def _restore_ledgers(accounts: Iterable[Account], copy: Settings, current: Settings) -> Iterator[Account]:
@@ -193,6 +247,11 @@ def _list_written_fields(action: str, difference: Difference) -> Iterator[Field]
                     yield "holdout", CHAIN_ID
                 elif group := _GROUPS_BY_STORE_FIELD.get(name):
                     yield "rotation" if action in _ROTATION_ACTIONS else group, key
+            old, new = ((side or {}).get("profile") or {} for side in (difference.old, difference.new))
+            parts = (
+                name for name in StoreProfile.__struct_fields__ if (old.get(name) or None) != (new.get(name) or None)
+            )
+            yield from ((f"profile.{name}", key) for name in parts)
         case "campaign":
             yield from (
                 ("level_lifts" if name == "level_lifts" else "campaign", CHAIN_ID)
@@ -201,6 +260,7 @@ def _list_written_fields(action: str, difference: Difference) -> Iterator[Field]
             )
         case "setting" if key in _GROUPS_BY_SETTING:
             yield _GROUPS_BY_SETTING[key], CHAIN_ID
+            yield from ((f"{key}.{name}", CHAIN_ID) for name in names if key == "default_budget")
         case "gateway" | "user":
             yield difference.kind, key
         case "request" if action == "update_offers":

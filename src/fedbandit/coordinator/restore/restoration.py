@@ -97,8 +97,10 @@ def restore_state(
             _repeat_change(state, recovery, record, time_ms, report)
         else:
             report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
+    unmerged_ids = {entry.command_id for entry in state.audit_trail}
     _merge_forks(state, recovery, forked_copies, forked_records, report)
-    if overridden := list_overridden_entries(state.audit_trail):
+    merged_ids = {entry.command_id for entry in state.audit_trail} - unmerged_ids
+    if overridden := list_overridden_entries(state.audit_trail, merged_ids):
         known_ids = {entry.command_id for trail in trails for entry in list_overridden_entries(trail)}
         report.overridden = [entry for entry in overridden if entry.command_id not in known_ids]
     if admin_token_hash is not None:

@@ -2,6 +2,9 @@
 
 Invariant: a rollback is reported only if this cluster has served a state that its log now lacks. Only replicas can
 sign a witness, so one is enough, and neither a faulty store nor the holder of a backup can stop the cluster.
+
+Half of a signature is made with the current key and half with the previous one, and a replica checks both halves with
+its current key. So an image from before a change of the key still accepts a witness, and a replaced key forges none.
 """
 
 import hashlib
@@ -11,9 +14,11 @@ import struct
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.view import SIGNATURE_BYTES, ViewVersion, Witness
-from fedbandit.server.config import ReplicaConfig
+from fedbandit.server.config import ReplicaConfig, read_shared_keys
 
 _pack_counts = struct.Struct("<4Q").pack
+_KEY_BYTES = 32
+_HALF_BYTES = SIGNATURE_BYTES // 2
 
 
 def derive_witness_key(secret: str) -> bytes:
@@ -21,14 +26,12 @@ def derive_witness_key(secret: str) -> bytes:
 
 
 def load_witness_key(config: ReplicaConfig) -> tuple[bytes, bool]:
-    """Return the key, which is the same on every replica and in every epoch, and whether only replicas have it.
+    """Return the current key followed by the previous one, and whether only replicas have the current one.
 
     Until its certificates are renewed, a deployment from 0.4.0 has only `cluster_id`, which every backup holds.
     """
-    try:
-        return derive_witness_key(config.shared_key_path.read_bytes().hex()), True
-    except FileNotFoundError:
-        return derive_witness_key(config.replication.cluster_id), False
+    secrets = [*(each.hex() for each in read_shared_keys(config)), config.replication.cluster_id]
+    return b"".join(map(derive_witness_key, secrets[:2])), len(secrets) > 1
 
 
 def build_witness(state: CoordinatorState, account: Account | None, key: bytes) -> Witness:
@@ -38,7 +41,10 @@ def build_witness(state: CoordinatorState, account: Account | None, key: bytes) 
 
 
 def sign_witness(key: bytes, store_id: str, version: ViewVersion, change_count: int, merged_count: int) -> Witness:
-    signature = _compute_signature(key, store_id, version, change_count, merged_count)
+    signature = _compute_signature(key[:_KEY_BYTES], store_id, version, change_count, merged_count)
+    if previous_key := key[_KEY_BYTES:]:
+        previous = _compute_signature(previous_key, store_id, version, change_count, merged_count)
+        signature = signature[:_HALF_BYTES] + previous[_HALF_BYTES:]
     return Witness(version, change_count, merged_count, signature)
 
 
@@ -61,8 +67,10 @@ def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key:
         evidence = f"position {witness.version.position}, and the log ends at position {version.position}"
     else:
         return None
-    signature = _compute_signature(key, store_id, witness.version, witness.change_count, witness.merged_count)
-    if not hmac.compare_digest(signature, witness.signature):
+    counts = witness.version, witness.change_count, witness.merged_count
+    signature = _compute_signature(key[:_KEY_BYTES], store_id, *counts)
+    halves = slice(_HALF_BYTES), slice(_HALF_BYTES, None)
+    if not any(hmac.compare_digest(signature[half], witness.signature[half]) for half in halves):
         return None
     return f"store {store_id!r} has seen {evidence}" if store_id else f"a store has seen {evidence}"
 
