@@ -65,6 +65,8 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Replication and serving
 
+- [What happens beyond each size limit](design/size-limits.md)
+- [Withdrawals, and catalogues that share their offers](design/withdrawals.md)
 - [Where the time goes in a storm and in a recall of 120,000 stores](design/storm-time.md)
 - [A columnar core, and its stalls](design/columnar-core.md)
 - [The core's memory, and a new leader's first seconds](design/core-memory.md)
@@ -98,6 +100,8 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 
 ## Stores and operators
 
+- [One list of a change's consequences](design/change-consequences.md)
+- [The zone in which a page shows a date](design/dates-on-pages.md)
 - [Two histories of one epoch](design/forked-histories.md)
 - [Every secret, and who can read it](design/secrets.md)
 - [Workbooks, settings forms and the pages of the stores](design/console-pages.md)

@@ -23,3 +23,5 @@ at cluster version 6, and costs a pair of integers per store and restore. Beyond
 Take the same history, except that A's upload left directly after the grant, and the network delivers it late. A must upload at some time after a valid grant, and B and the
 restored coordinator see the same in both histories, so they act the same. Whoever reads the network gets both increments in either. Asking for a fresh grant first only moves
 the moment after which a restore goes unnoticed. This is the limit of a snapshot that no record knows.
+
+An independent tester (a model) found the proof for K421 sound, in that no protocol closes the window. Renewing an old epoch's grant before the upload would narrow it, which is not done.

@@ -8,3 +8,4 @@
   A full disk is covered, because `recalls.backup` is allocated in advance.
 - **Considered.** A copy in `/dev/shm` would survive a restart of the process but no reboot, and the shipped unit would need another writable path that other users can reach.
 - **Test.** `test_recall_that_no_write_has_saved_is_forgotten_until_a_view_or_max_view_age_s` shows the limit and its bound.
+- **Check.** An independent tester (a model) found the proof sound only for a reboot. A `RuntimeDirectory=` that systemd preserves would cover a restart of the process, so that case is an open bug.

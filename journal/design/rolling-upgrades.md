@@ -31,6 +31,12 @@ because a replica can go back between any check and the commit; one that cannot 
 | Compare the shapes of both encodings | `omit_defaults` can drop a known field from the second one. That false alarm would stop every replica for good |
 | Equal bytes, or else walk the untyped batch against the declared types | Chosen. The walk cannot fail on what this release encodes, and batches of the same release skip it |
 
+## The first upgrade that rolled
+
+`tests/compatibility` has the files and the logs of 0.4.0. `tests/faults/rolling_upgrade.py` rolls that release's replicas, aggregator and gateways forward, back and forward, with
+stores of both releases, and replays each stopped replica's log with both. Cluster version 6 is raised once, for all new rules. A new field of `Settings` is `UNSET` until then,
+because that struct is logged and has no `omit_defaults`.
+
 ## From one replica to three
 
 | Question | Options | Choice |
