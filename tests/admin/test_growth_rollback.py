@@ -1,6 +1,7 @@
 """After the growth, the first replica's whole machine returns to an earlier image, with its single replica.toml."""
 
 import shutil
+from contextlib import suppress
 
 import click
 import pytest
@@ -12,6 +13,7 @@ from fedbandit.server.local_cluster import ClusterError
 from tests.admin.harness import run_chain
 from tests.admin.test_growth import add_replicas
 from tests.admin.test_health import STATUS
+from tests.expected_failures import guard_setup
 from tests.waiting import wait_until
 
 
@@ -50,3 +52,46 @@ def test_status_names_a_replica_that_the_others_cannot_reach():
     statuses = replace(STATUS, replica_count=1), replace(STATUS, name="replica-2", replica_count=3)
     with pytest.raises(click.ClickException, match="replica-1 serves alone"):
         status._check_single_log([ReplicaReport("", True, each) for each in statuses])
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a request from a peer stops the single replica")
+def test_image_from_before_the_growth_does_not_serve_while_its_peers_are_down(tmp_path):
+    with guard_setup(), run_chain(tmp_path / "chain") as chain:
+        cluster, directory = chain.cluster, chain.directory / "replica-1"
+        cluster.pause_replica(0)
+        shutil.copytree(directory, tmp_path / "image")
+        cluster.resume_replica(0)
+        add_replicas(chain)
+        for index in (1, 2):
+            cluster.start_replica(index)
+        chain.run_command("status", "--wait", 120)
+        for index in range(3):
+            cluster.kill_replica(index)
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / "image", directory)
+        cluster.start_replica(0)
+        with suppress(ClusterError):
+            cluster.wait_until_ready([0])
+        is_available = probe_replicas(chain.admin)[0].is_available
+    assert not is_available
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a store's later witness reveals the rollback")
+def test_single_replica_on_an_old_disk_does_not_undo_a_pause(tmp_path):
+    with guard_setup(), run_chain(tmp_path / "chain") as chain:
+        cluster, directory = chain.cluster, chain.directory / "replica-1"
+        cluster.stop_replica(0)
+        shutil.copytree(directory, tmp_path / "image")
+        cluster.start_replica(0)
+        cluster.wait_until_ready()
+        chain.run_command("offers", "pause", "bread")
+        cluster.stop_replica(0)
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / "image", directory)
+        cluster.start_replica(0)
+        with suppress(ClusterError):
+            cluster.wait_until_ready()
+        offers = chain.admin.get_catalogue().offers if probe_replicas(chain.admin)[0].is_available else ()
+    assert "bread" not in [offer.offer_id for offer in offers if not offer.is_paused]

@@ -26,6 +26,7 @@ from fedbandit.spreadsheets.readers import CsvOptions
 from fedbandit.spreadsheets.store_totals import read_store_totals
 from tests.admin.harness import open_terminal, run_chain, wait_for_sync
 from tests.coordinator.live import ReplicaClient
+from tests.expected_failures import guard_setup
 from tests.waiting import wait_until
 
 
@@ -200,3 +201,15 @@ def serve_customers(store, generator):
         store.record_outcome(decision.decision_id, is_redeemed)
         value += is_redeemed
     return value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a store without any value is detected")
+def test_terminals_that_ignore_uses_existing_system_cause_no_gain_without_a_warning():
+    """Both groups have the same rate, but one terminal of four in each holdout store prints nothing."""
+    with guard_setup():
+        generator, store_ids = np.random.default_rng(0), [str(index) for index in range(100)]
+        values = generator.binomial(np.repeat([7_500, 10_000], [20, 80]), 0.04)
+        totals = {store_id: (10_000, value) for store_id, value in zip(store_ids, values, strict=True)}
+        blocks = [Block(store_ids[:20], store_ids[20:])]
+        result, warnings = compare_groups(blocks, totals), describe_omitted_stores(blocks, totals)
+    assert warnings or result.gain_lower <= 0

@@ -1,5 +1,7 @@
 """The real client under distributed privacy."""
 
+import shutil
+
 import numpy as np
 import pytest
 
@@ -9,7 +11,8 @@ from fedbandit.protocol.messages import UPLOAD_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.simulation.cohort_audit import unmask_increment
 from tests.aggregator.harness import PRIVATE_KEY, PUBLIC_KEY, InMemoryAggregator, close_batch, request_batch
-from tests.client.harness import INCREMENT_COST, Coordinator, ManualClock, Store, create_config
+from tests.client.harness import INCREMENT_COST, Coordinator, ManualClock, SnapshotClient, Store, create_config
+from tests.expected_failures import guard_setup
 
 CONFIG = create_config(privacy=PrivacyConfig(epsilon=1.0, aggregator_key=PUBLIC_KEY))
 
@@ -54,3 +57,41 @@ def test_requests_do_not_depend_on_outcomes(tmp_path):
         traces.append([(exchange.time_s, exchange.path, len(exchange.body)) for exchange in store.link.exchanges])
     assert traces[0] == traces[1]
     assert UPLOAD_PATH in {path for _, path, _ in traces[0]}
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        pytest.param(create_config(), id="unmasked"),
+        pytest.param(
+            CONFIG,
+            id="masked",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the aggregator identifies an increment by its sequence"
+            ),
+        ),
+    ],
+)
+def test_increment_without_a_reply_is_merged_after_a_snapshot_reuses_its_sequence(tmp_path, config):
+    def merge_increments(store):
+        for _ in range(4):
+            store.skip_time(601)
+            if coordinator.machine.state.aggregation.pending:
+                batch = close_batch(coordinator.machine.state, coordinator.apply_command)
+                coordinator.apply_command(request_batch(batch, aggregator))
+
+    with guard_setup():
+        coordinator, aggregator = Coordinator(ManualClock()), InMemoryAggregator()
+        original = Store(coordinator, tmp_path / "original", config=config, client_class=SnapshotClient)
+        backup, directory = coordinator.create_backup(), shutil.copytree(original.directory, tmp_path / "snapshot")
+        original.link.lost_reply_paths.add(UPLOAD_PATH)
+        original.upload_increment()
+        assert original.link.list_sent_bytes() and original.status.pending_sequence == 1
+        coordinator.restore_backup(backup)
+        snapshot = Store(coordinator, directory, config=config, client_class=SnapshotClient, seed=1)
+        snapshot.upload_increment()
+        merge_increments(snapshot)
+        assert snapshot.status.acknowledged_sequence == 1
+        original.link.lost_reply_paths.clear()
+        merge_increments(original)
+    assert coordinator.machine.state.merged_count == 2

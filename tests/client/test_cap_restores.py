@@ -7,6 +7,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.protocol.clock import DAY_S
 from tests.client.harness import START_S
 from tests.client.test_caps import CAPPED, Chain, create_enrolment, restore_coordinator
+from tests.expected_failures import guard_setup
 
 OFFER = replace(CAPPED, print_cap=30)
 
@@ -72,3 +73,15 @@ def test_restore_with_current_settings_keeps_an_earlier_loss_and_its_confirmatio
     restore_coordinator(chain, backup, keeps_settings=True)
     chain.change_offer(print_cap=33)
     assert print_quotas(chain) == (33 if is_confirmed else 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore serves only the rounds of its backup")
+def test_unfetched_quota_from_after_the_backup_is_printed_after_a_restore(tmp_path):
+    with guard_setup():
+        chain = Chain(tmp_path, replace(OFFER, is_paused=True))
+        backup = chain.coordinator.create_backup()
+        chain.change_offer(is_paused=False)
+        chain.coordinator.grant_quotas()
+        restore_coordinator(chain, backup, keeps_settings=True)
+        print_count = print_quotas(chain)
+    assert print_count == 30

@@ -1,6 +1,7 @@
 """Users, roles and sessions in the state machine, and across restores."""
 
 import itertools
+from contextlib import suppress
 from typing import get_args
 
 import pytest
@@ -22,6 +23,7 @@ from fedbandit.server.http import hash_token
 from tests.console.harness import add_user, list_entries, submit_change
 from tests.coordinator.harness import InMemoryCoordinator
 from tests.coordinator.settings_reports import report_copy
+from tests.expected_failures import guard_setup
 
 PAUSE = changes.UpdateOffers(("tea",), is_paused=True)
 
@@ -189,3 +191,15 @@ def test_copies_of_diverged_epochs_give_the_same_users_and_trail_in_any_order(co
         assert [find_name(coordinator.state, token) for token in tokens] == [None, None, None, None, "eda", "ada"]
         actions = [entry.action for entry in coordinator.state.audit_trail[3:]]
         assert actions == [change.__struct_config__.tag for change in itertools.chain(*epochs)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the changes of editors are limited")
+def test_admin_cannot_evict_the_recent_audit_trail(coordinator):
+    with guard_setup():
+        state, revaluation = coordinator.state, changes.UpdateOffers(("tea",), value=2.0)
+        oldest_key = state.audit_trail[0].key
+        submit_change(coordinator, revaluation, "ada")
+        state.audit_trail += (state.audit_trail[-1],) * (MAX_ENTRY_COUNT - len(state.audit_trail))
+        with suppress(InputError):
+            submit_change(coordinator, revaluation, "ada")
+    assert state.audit_trail[0].key == oldest_key

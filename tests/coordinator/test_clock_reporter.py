@@ -13,11 +13,13 @@ from fedbandit.coordinator.state.commands import Tick
 from fedbandit.coordinator.state.genesis import decode_state
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.coordinator.state.machine import CoordinatorMachine
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S, Clock
 from fedbandit.replication.lifecycle import read_log_offline
 from fedbandit.server.config import load_replica_config
-from tests.client.harness import START_S, ManualClock
+from tests.client.harness import START_S, Coordinator, ManualClock, Store
 from tests.coordinator.live import create_test_deployment
+from tests.expected_failures import guard_setup
 
 
 class FakeGroupCommit:
@@ -249,3 +251,15 @@ def test_slow_clock_advances_logged_time_at_full_speed_while_it_lags_another_clo
     asyncio.run(report_twice())
     step_s = (group_commit.state.logged_time.reports["slow"].time_ms - logged_ms) / 1000
     assert step_s == pytest.approx(expected_step_s, abs=20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a jump of under 7 days is not compared with the stores")
+def test_single_replica_that_starts_with_its_clock_a_day_ahead_ends_no_offer_early(tmp_path):
+    with guard_setup():
+        coordinator = Coordinator(ManualClock(), catalogue=Catalogue((Offer("apple", end_s=START_S + 12 * HOUR_S),)))
+        store = Store(coordinator, tmp_path)
+        assert store.client.select_offer().offer_id == "apple"
+        lead_s, error = asyncio.run(restart_single_replica(DAY_S))
+        coordinator.clock_error_s = 0 if error else lead_s
+        store.run_for(600)
+    assert store.client.select_offer().offer_id == "apple"

@@ -9,6 +9,7 @@ from fedbandit.protocol.increment import compute_digest
 from fedbandit.protocol.messages import ResendReply
 from fedbandit.protocol.refusals import RefusalCode
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
+from tests.expected_failures import guard_setup
 
 
 def upload_increments(coordinator, count, offer_id):
@@ -101,3 +102,16 @@ def test_no_resend_is_taken_as_merged_unless_it_is_after_further_restores(seed):
         assert coordinator.state.get_totals("city").get(offer_id, (0,) * 4)[3] == sum(merged)
         refused_counts.append(len(increments) - len(merged))
     assert min(refused_counts) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an account retains the digests of only 32 sequences")
+def test_all_resends_are_merged_if_two_copies_share_40_sequence_numbers():
+    with guard_setup():
+        coordinator = InMemoryCoordinator(budget=10**6)
+        backup = coordinator.create_backup()
+        lost_increments = upload_increments(coordinator, 40, "tea")
+        coordinator.restore_backup(backup)
+        upload_increments(coordinator, 40, "coffee")
+        for sealed in lost_increments:
+            resend_increment(coordinator, sealed, 1)
+    assert coordinator.state.merged_count == 80

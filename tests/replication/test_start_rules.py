@@ -23,6 +23,7 @@ from fedbandit.replication.supervisor.start_rules import (
     plan_cold_start,
     plan_start,
 )
+from tests.expected_failures import guard_setup
 
 
 def create_report(
@@ -383,3 +384,13 @@ def test_three_voters_restart_while_a_growth_to_five_has_promoted_nobody():
     assert isinstance(choose_members(*create_reports(), create_report("d", None, "abcde")), StartMembers)
     assert isinstance(choose_members(*create_reports(latest_voters="abcd")), Wait)
     assert isinstance(choose_members(*create_reports()[:2], create_report("d", 5, "abcde", "abc")), Wait)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a founder without a WAL looks like a lost disk")
+def test_replicas_start_after_a_founder_crashes_in_the_first_start_of_a_restored_log():
+    """Founder a has created its WAL, with only the entries of term 1. Founder b crashed before it had one."""
+    with guard_setup():
+        founder = create_report("a", 2, epoch=2)
+        founder = replace(founder, raft_state=replace(founder.raft_state, term=1, last_entry=(1, 2)))
+        plan = choose_members(founder, *(create_report(name, None, epoch=2) for name in "bc"))
+    assert not isinstance(plan, Wait)
