@@ -20,6 +20,7 @@ from fedbandit.protocol.store_profile import StoreProfile, compute_utc_offsets
 from tests.coordinator.harness import InMemoryCoordinator
 from tests.coordinator.test_late_settings import apply_around_restore
 from tests.coordinator.test_results import DAY_S, Chain, get_day_start_s
+from tests.expected_failures import guard_setup
 
 
 def build_profiles(store_ids, segment="city", **fields):
@@ -144,3 +145,15 @@ def test_import_of_many_tags_is_split_into_requests_that_the_api_takes():
     ]
     assert [key for part in parts for key in part.profiles] == [each.store_id for part in parts for each in part.stores]
     assert tuple(each for part in parts for each in part.stores) == change.stores
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gain treats the offers' stores as independent")
+def test_recorded_gain_counts_two_offers_of_the_same_stores_once():
+    with guard_setup():
+        chain = Chain(offers=[Offer(each, store_ids=tuple(map(str, range(50)))) for each in ("tea", "coffee")])
+        chain.add_rows(0, {"tea": 0.4, "coffee": 0.4}, range(3, 53), decision_count=500)
+        chain.add_rows(0, {"cocoa": 0.1}, range(53, 100), decision_count=500)
+        chain.advance_time(DAY_S)
+        chain.run_estimator()
+        (gain,) = chain.get_gains(campaign=1)
+    assert gain.leading_value == pytest.approx(0.5 * 0.4 + 0.5 * 0.1, rel=0.1)

@@ -14,6 +14,7 @@ from fedbandit.learning.estimation.evidence import create_evidence_table
 from fedbandit.learning.estimation.misfit import Predictions, limit_patterns
 from fedbandit.learning.estimator import estimate_models
 from fedbandit.learning.view import demand as lottery
+from tests.expected_failures import guard_setup
 from tests.learning.samples import BUDGET, SLOT_EXPONENT, START_S, describe_chain, draw_evidence
 
 STORE_COUNT, OFFER_COUNT, RUN_COUNT, RUN_LENGTH = 4000, 20, 4, 150
@@ -301,3 +302,10 @@ def test_false_niches_raise_the_regret_of_similar_stores_by_at_most_15_percent()
     runs = [Run("similar-stores", 12_000, seed, 0, Fault(sums="niche"), sample_size=600) for seed in range(3)]
     ratios = [measure_regret(run._replace(faulty_count=120)) / measure_regret(run) for run in runs]
     assert geometric_mean(ratios) <= 1.15, ratios
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.1.0 has no lottery")
+def test_faulty_stores_without_slots_barely_move_an_offer_that_they_pick(honest_table):
+    with guard_setup():
+        log_shift = measure_shift_without_slots(honest_table, Fault("zero", "best", "maximum"))
+    assert log_shift < 0.06

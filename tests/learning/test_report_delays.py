@@ -9,6 +9,7 @@ from scipy import stats
 from fedbandit.learning.estimation.fit import fit_chain
 from fedbandit.learning.estimator import summarize_estimate
 from fedbandit.protocol.clock import DAY_S, HOUR_S
+from tests.expected_failures import guard_setup
 from tests.learning import late_scenarios
 from tests.learning.closed_loop import RATES, iterate_estimates
 
@@ -200,3 +201,29 @@ def test_rates_do_not_stay_low_after_closed_days():
 def test_rates_recover_after_closed_days_that_interrupt_the_waits_of_the_newest_rows():
     ages_s, _, rates, _ = late_scenarios.record_ratios("closed-days", 2011)
     assert np.mean(np.abs(np.log(rates[ages_s > late_scenarios.CLOSED_S[1] + DAY_S])) < 0.4) > 0.9
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first rows after an import are extrapolated")
+def test_no_launch_shows_an_inflated_rate_after_its_first_nightly_import():
+    """About 4% of the launches do. The search ends at the first one."""
+
+    def iterate_ratios():
+        for rng in map(np.random.default_rng, range(128)):
+            steps = iterate_estimates(late_scenarios.import_nightly, 2 * DAY_S, 18 * HOUR_S, HOUR_S / 3, rng, DAY_S / 2)
+            summaries = (summarize_estimate(*arguments) for age_s, *arguments in steps if age_s > 16 * HOUR_S)
+            yield from (each.rate[0, 0] / RATES[0] for each in summaries if each.has_evidence[0, 0])
+
+    with guard_setup():
+        inflated_ratio = next((ratio for ratio in iterate_ratios() if ratio > 1.5), None)
+    assert inflated_ratio is None
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store waits for more than 12 days")
+def test_interval_includes_the_rate_if_most_redemptions_take_20_days():
+    with guard_setup():
+        get_factor = late_scenarios.delay_by(20 * DAY_S, 0.05, early_share=0.3)
+        estimates = iterate_estimates(get_factor, 30.0, 90 * DAY_S, 2 * DAY_S, np.random.default_rng(0))
+        _, _, _, upper = record_ratios(estimates, 80 * DAY_S)
+    assert upper[-1] >= 1

@@ -10,6 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from experiments.store_learner.scenarios import SCENARIOS, run_scenario
 from fedbandit.learning.store import censoring, parameters, posterior
 from fedbandit.learning.store import state as layout
 from fedbandit.learning.store.index import compute_index
@@ -20,6 +21,7 @@ from fedbandit.learning.view.model import SegmentModel
 from fedbandit.learning.view.prior import create_default_prior
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.protocol.errors import ProtocolError
+from tests.expected_failures import guard_setup
 from tests.learning.samples import START_S, create_catalogue, draw_extreme_model
 
 
@@ -563,3 +565,12 @@ def test_stores_find_a_best_offer_whose_prior_rate_is_far_too_low():
         store.learner.set_offers(replace(store.catalogue, offers=tuple(offers)), None, store.now_s)
         shares.append((store.serve_checkouts(4000, interval_s=60.0)[-1000:] == 0).mean())
     assert np.mean(shares) > 0.5, shares
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stores test the runner-up while the reports are pending")
+def test_stores_with_nightly_reports_earn_99_percent_of_the_value():
+    """Release 0.3.0 earns 99.7% in this scenario."""
+    with guard_setup():
+        value_share = run_scenario(SCENARIOS["nightly"], store_count=20).mean()
+    assert value_share >= 0.99

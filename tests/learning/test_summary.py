@@ -12,6 +12,7 @@ from fedbandit.learning.view.demand import draw_panel_numbers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S, HOUR_S
 from fedbandit.simulation.customers import CustomerPools
+from tests.expected_failures import guard_setup
 from tests.learning.samples import START_S, describe_chain, draw_evidence, estimate_prior
 
 STORE_COUNT, OFFER_COUNT = 200, 6
@@ -58,16 +59,28 @@ def test_precise_evidence_of_immediate_redemptions_gives_narrow_intervals(mean_r
     assert (summary.upper < 1.3 * summary.lower).all()
 
 
-@pytest.mark.parametrize("evicted_count", [0, 8])
-def test_intervals_cover_the_rates_after_the_frequent_visitors_are_spent(evicted_count):
+def summarize_long_campaign(evicted_count):
+    """The true rates are 0.1, and shared decisions spend the frequent visitors first."""
     chain, rng = describe_chain(3000, 2, START_S + 40 * DAY_S), np.random.default_rng(0)
     pools, tables = CustomerPools(np.array([3000.0]), 0.7), []
     for day in range(1, 41, 4):
         rates = np.full((3000, 2), 0.1 * pools.spend_customers(np.array([0]), np.array([800.0]))[0])
         tables.append(draw_evidence(chain, rates, START_S + day * DAY_S, rng, 400))
         tables[-1]["sequence"] = len(tables)
-    summary = summarize_estimate(estimate_models(np.concatenate(tables[evicted_count:]), chain, None), chain)
+    return summarize_estimate(estimate_models(np.concatenate(tables[evicted_count:]), chain, None), chain)
+
+
+@pytest.mark.parametrize("evicted_count", [0, 8])
+def test_intervals_cover_the_rates_after_the_frequent_visitors_are_spent(evicted_count):
+    summary = summarize_long_campaign(evicted_count)
     assert (summary.rate < 0.09).all() and (summary.upper > 0.1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the interval allows for the spent customers")
+def test_rates_are_not_low_after_the_frequent_visitors_are_spent():
+    with guard_setup():
+        summary = summarize_long_campaign(0)
+    assert summary.rate == pytest.approx(0.1, rel=0.05)
 
 
 @pytest.mark.parametrize("factor", [0.4, 2.0])
@@ -161,3 +174,19 @@ def test_rate_of_a_past_day_has_the_weekly_cycle(day, expected):
         np.concatenate(tables), chain, np.tile(START_S + DAY_S * np.array([day, day + 1]), (4, 1))
     )
     assert summary.rate == pytest.approx(expected, rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="thin traffic understates the variance between segments")
+def test_intervals_by_segment_cover_the_planted_rates_in_thin_traffic():
+    with guard_setup():
+        chain = describe_chain(STORE_COUNT, OFFER_COUNT, START_S + 3 * HOUR_S)
+        chain, is_covered = replace(chain, segment_store_counts=np.full(8, STORE_COUNT // 8)), []
+        segments = np.arange(STORE_COUNT) // (STORE_COUNT // 8)
+        for rng in map(np.random.default_rng, range(20)):
+            rates = 0.05 * rng.lognormal(-0.045, 0.3, (8, OFFER_COUNT))
+            table = draw_evidence(chain, rates[segments], START_S + HOUR_S, rng, 30)
+            table["segment_index"] = segments[table["store_index"]]
+            summary = summarize_estimate(estimate_models(table, chain, None), chain)
+            is_covered.append((summary.lower <= rates) & (rates <= summary.upper))
+        coverage = np.mean(is_covered)
+    assert coverage >= 0.93

@@ -394,3 +394,14 @@ def test_replicas_start_after_a_founder_crashes_in_the_first_start_of_a_restored
         founder = replace(founder, raft_state=replace(founder.raft_state, term=1, last_entry=(1, 2)))
         plan = choose_members(founder, *(create_report(name, None, epoch=2) for name in "bc"))
     assert not isinstance(plan, Wait)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rule for three sole voters needs three logs")
+def test_three_voters_restart_with_one_empty_disk_while_a_growth_to_five_waits():
+    def plan_restart(members):
+        return choose_members(*map(create_report, "abc", (5, 5, None), [members] * 3, ["abc"] * 3))
+
+    with guard_setup():
+        assert plan_restart("abc") == StartMembers(("a", "b"))
+        plan = plan_restart("abcde")
+    assert not isinstance(plan, Wait)
