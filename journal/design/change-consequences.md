@@ -17,10 +17,11 @@ a feature, so the right behaviour is a refusal that the operator can override.
 ## Telling a deliberately earlier end from last week's file
 
 Both move the end back. The end is deliberate if the start stays, and the change either names that start or is no whole row of a flyer (it lacks
-`name` or `value`, as a form's edit does). A file with whole rows and no start column cannot be told from an old one, so it needs confirmation. A campaign's end that is
+`name` or `value`, as a form's edit does). A file with whole rows and no start column cannot be told from an old one, so it needs confirmation. Nor can a whole row whose end has
+passed, unless nothing else in it differs and the file has an offer with time left. A campaign's end that is
 over an hour back needs it too: a mistyped month would stop every offer, and "now" does the same job.
 
-`--retire-missing` stays one step, unless the file starts none of its offers now. That is next week's flyer, which would leave the stores without offers until then.
+`--retire-missing` stays one step, unless the file serves nothing now, or schedules offers and starts none. That is another week's flyer, which would leave the stores without offers until then.
 
 An import of stores is checked too, because a renamed segment or an emptied column of tags stops offers in the same way. Above 25,000 stores it is applied in parts, so the refusal
 can come with the last part.

@@ -11,11 +11,17 @@ from fedbandit.coordinator.console.date_fields import (
     StoredDate,
     find_common_time_zone,
     format_date_fields,
+    list_moved_dates,
     read_date_edits,
 )
 from fedbandit.coordinator.console.dates import format_date, load_time_zones
+from fedbandit.coordinator.console.edits import build_fields
+from fedbandit.coordinator.operator_changes.changes import Enrolment, UpsertStores
 from fedbandit.protocol.errors import InputError
+from fedbandit.protocol.store_profile import StoreProfile
+from fedbandit.server.http import HttpRequest
 from fedbandit.spreadsheets.time_cells import LOCAL_TIME, TimeParser
+from tests.coordinator.harness import InMemoryCoordinator
 
 ZONE_NAMES = ["", "UTC", "local", "Europe/Berlin", "America/Santiago", "America/Havana", "Australia/Lord_Howe"]
 BERLIN = ZoneInfo("Europe/Berlin")
@@ -73,3 +79,33 @@ def test_edit_without_a_clear_zone_is_refused(edits, expected):
 def test_utc_day_also_shows_the_time_in_the_stores_zone():
     text = format_date(UTC_MIDNIGHT_S, is_end=True, time_zones=[BERLIN, UTC])
     assert text == "2027-06-30 UTC (2027-07-01 02:00 Europe/Berlin)"
+
+
+def test_end_at_the_last_second_of_a_day_opens_in_the_stores_zone():
+    date = StoredDate(BERLIN_MIDNIGHT_S - 1)
+    assert date.is_typed and find_common_time_zone([date], [BERLIN, UTC]) is BERLIN
+    assert format_date_fields(None, None, date, date, {"shown_time_zone": str(BERLIN)})["end"] == "2027-06-30 23:59:59"
+
+
+def test_form_that_returns_applies_its_new_zone_once():
+    """A colleague has made the same correction meanwhile."""
+    shown = {"start": "", "end": "2027-06-30", "time_zone": "UTC"}
+    submitted = shown | {f"shown_{name}": text for name, text in shown.items()} | {"time_zone": str(BERLIN)}
+    texts = format_date_fields(None, None, StoredDate(None), StoredDate(BERLIN_MIDNIGHT_S), submitted)
+    fields = build_fields(texts, submitted, "", list_moved_dates(submitted)).values()
+    resubmitted = {each.name: each.text for each in fields} | {
+        f"shown_{each.name}": each.current_text for each in fields
+    }
+    edits, time_zone = read_date_edits(resubmitted)
+    assert TimeParser([], None, time_zone).parse_end_s(edits["end"]) == BERLIN_MIDNIGHT_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalogue does not store a date's zone")
+def test_form_does_not_take_a_time_of_day_for_the_midnight_of_other_stores():
+    zones = {"a": "America/New_York", "b": "America/New_York", "c": "America/Los_Angeles"}
+    coordinator = InMemoryCoordinator()
+    enrolments = tuple(Enrolment(store_id, "city", None, None) for store_id in zones)
+    coordinator.apply_change(UpsertStores(enrolments, {key: StoreProfile(name) for key, name in zones.items()}))
+    end = StoredDate(datetime(2027, 3, 7, 21, tzinfo=ZoneInfo(zones["c"])).timestamp())
+    texts = format_date_fields(coordinator.state, HttpRequest("GET", "/", "", b"", b""), StoredDate(None), end, {})
+    assert texts["time_zone"] in ("", zones["c"])

@@ -72,6 +72,10 @@ UNDATED = Offer("tea", end_s=NOW_S + 4 * DAY_S)
         (RUNNING, import_offers(create_offer(4, 11)), "stop until their new start"),
         (RUNNING, import_offers(create_offer(-10, -3)), "stop now"),
         (RUNNING, import_offers(create_offer(-10, 1)), "end sooner"),
+        (RUNNING, import_offers(create_offer(-3, -1)), "stop now"),
+        (RUNNING, import_offers(create_offer(-3, -1, value=2.0), create_offer(0, 7, "jam")), "stop now"),
+        (create_offer(4, 11), import_offers(create_offer(10, 17)), "lose their planned period"),
+        (Offer("tea", local_end_s=NOW_S + DAY_S), import_store("a", "city", time_zone=""), "lose their time zone"),
         (UNDATED, import_offers(replace(UNDATED, end_s=NOW_S - DAY_S)), "stop now"),
         (create_offer(4, 11), import_offers(create_offer(11, 18)), "lose their planned period"),
         (create_offer(-10, -3, is_paused=True), import_offers(create_offer(0, 7, is_paused=True)), "still paused"),
@@ -106,7 +110,8 @@ def test_harmful_change_is_refused_with_its_offers(listed, change, expected):
         (RUNNING, changes.UpsertOffers((replace(RUNNING, is_paused=True),))),
         (RUNNING, import_offers(create_offer(-3, 11))),
         (RUNNING, import_offers(create_offer(-3, 1))),
-        (RUNNING, import_offers(create_offer(-3, -1))),
+        (RUNNING, import_offers(create_offer(-3, 0))),
+        (RUNNING, import_offers(create_offer(-3, -1), create_offer(0, 7, "jam"))),
         (RUNNING, import_offers(create_offer(0, 7))),
         (RUNNING, import_offers(create_offer(4, 11, "jam"))),
         (RUNNING, import_offers(create_offer(0, 7, "jam"), retires_others=True)),
@@ -126,6 +131,21 @@ def test_harmful_change_is_refused_with_its_offers(listed, change, expected):
 )
 def test_pause_retirement_earlier_end_and_the_remedies_are_one_step(listed, change):
     assert list_refusals(create_coordinator(listed), change) == []
+
+
+@pytest.mark.parametrize(
+    ("listed", "imported", "is_refused"),
+    [
+        (create_offer(-3, 4, "jam"), [create_offer(-3, 11, "jam"), create_offer(4, 11, "soap")], True),
+        (create_offer(-10, -3, "jam"), [create_offer(-10, -3, "jam")], True),
+        (create_offer(4, 11, "jam"), [create_offer(4, 11, "jam", value=2.0)], True),
+        (create_offer(-3, 4, "jam"), [create_offer(-3, 4, "jam")], False),
+        (create_offer(-7, 1, "jam"), [create_offer(0, 7, "jam"), create_offer(3, 7, "soap")], False),
+    ],
+)
+def test_file_of_another_period_does_not_retire_the_running_offers(listed, imported, is_refused):
+    refusals = list_refusals(create_coordinator(RUNNING, listed), import_offers(*imported, retires_others=True))
+    assert ["retired now" in each and "'tea'" in each for each in refusals] == [True] * is_refused
 
 
 def draw_offer(random_source, offer_id):

@@ -191,6 +191,25 @@ def test_date_is_read_as_displayed(value):
         assert read_offer({"end": Styled(value, number_format)}) == read_offer({"end": text})
 
 
+@pytest.mark.parametrize(
+    ("number_format", "text"),
+    [
+        ('yyyy-mm-dd" local"', "2027-02-01 local"),
+        ('yyyy-mm-dd"T"hh:mm:ss"Z"', "2027-02-01T00:00:00Z"),
+        (r"yyyy-mm-dd hh:mm\ \U\T\C;@", "2027-02-01 00:00 UTC"),
+        ('yyyy-mm-dd hh:mm"+01:00"', "2027-02-01 00:00+01:00"),
+        ('dd.mm.yyyy hh:mm" Uhr"', "2027-02-01 00:00"),
+    ],
+)
+def test_date_has_the_zone_that_its_format_displays(number_format, text):
+    assert read_offer({"end": Styled(datetime(2027, 2, 1), number_format)}) == read_offer({"end": text})
+
+
+def test_date_that_displays_an_abbreviated_zone_is_refused():
+    with pytest.raises(InputError, match="CET"):
+        read_offer({"end": Styled(datetime(2027, 2, 1), 'yyyy-mm-dd hh:mm" CET"')})
+
+
 def test_hidden_part_of_a_date_is_reported_once_for_its_column(caplog):
     cells = [Styled(date(2027, 2, 1), "mmm-yy"), Styled(datetime(2027, 2, 1, 18), "d/m/yy")]
     read_content(write_workbook([[*HEADER, "start", "end"], [*ROW, *cells], ["b", "B", 1, None, cells[1]]]))

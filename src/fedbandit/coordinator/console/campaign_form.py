@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
-from fedbandit.coordinator.console.date_fields import StoredDate, format_date_fields, read_date_edits
+from fedbandit.coordinator.console.date_fields import StoredDate, format_date_fields, list_moved_dates, read_date_edits
 from fedbandit.coordinator.console.dates import format_date
 from fedbandit.coordinator.console.edits import build_fields
 from fedbandit.coordinator.console.forms import Form
@@ -63,7 +63,7 @@ def _render_form(
     dates = StoredDate(catalogue.campaign_start_s), StoredDate(catalogue.campaign_end_s)
     texts = format_date_fields(state, request, *dates, submitted)
     values: dict[str, Any] = {
-        "fields": build_fields(texts, submitted, message),
+        "fields": build_fields(texts, submitted, message, list_moved_dates(submitted)),
         "message": message,
         **describe_consequences(error.consequences if error else ()),
         "basis": build_basis_fields(state.change_position),

@@ -5,6 +5,7 @@ zone names its own. If the dates have no known common zone, the field is empty, 
 """
 
 import contextlib
+import math
 import re
 from collections.abc import Mapping, Sequence
 from datetime import UTC, tzinfo
@@ -33,8 +34,8 @@ class StoredDate(NamedTuple):
 
     @property
     def is_typed(self) -> bool:
-        """A date with seconds stands for "now" at some moment, and belongs to no zone."""
-        return self.local_s is not None or bool(self.time_s and self.time_s % 60 == 0)
+        """A date with seconds, other than a minute's last, stands for "now" at some moment, and belongs to no zone."""
+        return self.local_s is not None or bool(self.time_s and self.time_s % 60 in (0, 59))
 
 
 def format_date_fields(
@@ -56,7 +57,7 @@ def format_date_fields(
 
 def find_common_time_zone(dates: Sequence[StoredDate], candidates: Sequence[tzinfo]) -> tzinfo | None:
     """UTC is the last resort among `candidates`, so it counts only if every date is a midnight there."""
-    times_s = [each.time_s for each in dates if each.local_s is None and each.time_s]
+    times_s = [math.ceil(each.time_s / 60) * 60 for each in dates if each.local_s is None and each.time_s]
     if len(times_s) < len(dates):
         return None if times_s else LOCAL_TIME
     midnights_s = [time_s for time_s in times_s if any(is_midnight(time_s, each) for each in candidates)]
@@ -76,10 +77,25 @@ def has_own_zone(text: str) -> bool:
     return _ZONE_SUFFIX.search(text) is not None
 
 
+def list_moved_dates(submitted: Mapping[str, str]) -> dict[str, str]:
+    """Return the dates that another zone edits, which are those that do not name their own."""
+    if (
+        submitted.get("time_zone", "").strip() == submitted.get("shown_time_zone", "")
+        or "shown_time_zone" not in submitted
+    ):
+        return {}
+    return _list_zoneless_dates(submitted)
+
+
+def _list_zoneless_dates(submitted: Mapping[str, str]) -> dict[str, str]:
+    texts = read_edits(submitted, _DATE_NAMES, is_new=True)
+    return {name: text for name, text in texts.items() if text and not has_own_zone(text)}
+
+
 def read_date_edits(submitted: Mapping[str, str]) -> tuple[dict[str, str], tzinfo]:
     """Return the edited dates and their zone. Another zone edits every date that does not name its own."""
     edits, texts = read_edits(submitted, _DATE_NAMES), read_edits(submitted, _DATE_NAMES, is_new=True)
-    zoneless_texts = {name: text for name, text in texts.items() if text and not has_own_zone(text)}
+    zoneless_texts = _list_zoneless_dates(submitted)
     zone_name = submitted.get("time_zone", "UTC").strip()
     if zoneless_texts and not zone_name:
         raise InputError("time_zone is empty; enter the zone of the dates, such as Europe/Berlin or UTC")

@@ -33,9 +33,11 @@ def read_edits(submitted: Mapping[str, str], names: Iterable[str], *, is_new: bo
     }
 
 
-def build_fields(texts: Mapping[str, str], submitted: Mapping[str, str], error: str) -> dict[str, Field]:
-    """`error` can start with the name of the invalid field."""
-    fields, edits = {}, read_edits(submitted, texts)
+def build_fields(
+    texts: Mapping[str, str], submitted: Mapping[str, str], error: str, other_edits: Mapping[str, str]
+) -> dict[str, Field]:
+    """`error` can start with the name of the invalid field. Another field has edited `other_edits`."""
+    fields, edits = {}, read_edits(submitted, texts) | dict(other_edits)
     invalid_name, _, reason = error.partition(" ")
     for name, text in texts.items():
         # A browser drops the line breaks from a single-line field, which must not count as an edit.

@@ -12,7 +12,7 @@ import msgspec
 
 from fedbandit.coordinator.admin.handlers import check_key, parse_query
 from fedbandit.coordinator.audit.reports import AuditQuery, convert_entry, select_entries
-from fedbandit.coordinator.console.date_fields import StoredDate, format_date_fields, read_date_edits
+from fedbandit.coordinator.console.date_fields import StoredDate, format_date_fields, list_moved_dates, read_date_edits
 from fedbandit.coordinator.console.dates import list_time_zones
 from fedbandit.coordinator.console.edits import build_fields, read_edits
 from fedbandit.coordinator.console.forms import Form
@@ -105,7 +105,7 @@ async def _render_form(
     texts = _format_texts(offer) | format_date_fields(state, request, *dates, submitted)
     values: dict[str, Any] = {
         "edited_id": edited_id,
-        "fields": build_fields(texts, submitted, message),
+        "fields": build_fields(texts, submitted, message, list_moved_dates(submitted)),
         "segment_names": state.list_populated_segments(),
         "time_zones": list_time_zones(state, request),
         "message": message,

@@ -19,8 +19,8 @@ from fedbandit.protocol.store_profile import StoreProfile, convert_local_time, l
 
 START_TOLERANCE_S = 60.0
 """Logged time lags the operator's clock, so a start that is at most this far ahead means "now"."""
-CAMPAIGN_END_TOLERANCE_S = HOUR_S
-"""A campaign's end that is at most this far back means "now"."""
+END_TOLERANCE_S = HOUR_S
+"""An end that is at most this far back means "now"."""
 
 
 class _Effect(enum.Enum):
@@ -52,7 +52,7 @@ class _Effect(enum.Enum):
     )
     CUT_BY_CAMPAIGN = "Offers that stop at the campaign's end, before their own: {ids}. Extend it to serve them longer."
     RETIRED_EARLY = (
-        "Active offers that are retired now, although the file's offers start later: {ids}. Import it without retiring "
+        "Active offers that are retired now, although the file is of another period: {ids}. Import it without retiring "
         "the others, or once its offers have started."
     )
     CAMPAIGN_POSTPONED = (
@@ -80,12 +80,13 @@ class _Comparison:
 
     def list_import_effects(self, change: changes.UpsertOffers) -> Iterator[tuple[str, _Effect, bool]]:
         """Yield (offer ID, effect, whether it needs confirmation)."""
+        is_current = any(any(self._list_periods(offer, self._new)) for offer in change.offers)
         for offer in change.offers:
             old = self._old_offers.get(offer.offer_id)
             if offer.is_paused and not (old and old.is_paused):
                 continue
             is_rescheduled = old is None or _get_dates(old) != _get_dates(offer)
-            is_ended_early = old is not None and _is_deliberately_earlier_end(old, offer, change.copied_fields)
+            is_ended_early = old is not None and self._is_deliberately_earlier_end(old, offer, change, is_current)
             has_new_run = is_rescheduled and not is_ended_early
             if old and has_new_run and not old.is_paused and (effect := self._find_loss(old, offer)):
                 yield offer.offer_id, effect, True
@@ -105,7 +106,7 @@ class _Comparison:
     def list_campaign_effects(self, change: changes.SetCampaign) -> Iterator[tuple[str, _Effect, bool]]:
         has_same_start = change.start_s == self._old.campaign_start_s
         starts_later = not self._is_started(_Period(change.start_s, math.inf))
-        is_ended_now = has_same_start and (change.end_s or 0.0) >= self._time_s - CAMPAIGN_END_TOLERANCE_S
+        is_ended_now = has_same_start and (change.end_s or 0.0) >= self._time_s - END_TOLERANCE_S
         for offer in (each for each in self._old.offers if not each.is_paused):
             pairs = self._pair_periods(offer, offer)
             if starts_later and any(self._is_started(old) and not self._is_started(new) for old, new in pairs):
@@ -113,11 +114,26 @@ class _Comparison:
             elif excluded := [old for old, new in pairs if new is None]:
                 yield offer.offer_id, _Effect.CAMPAIGN_EXCLUDED, not (is_ended_now and self._is_started(min(excluded)))
 
+    def _is_deliberately_earlier_end(
+        self, old: Offer, offer: Offer, change: changes.UpsertOffers, is_current: bool
+    ) -> bool:
+        """The start stays, and the change cannot be an earlier flyer. With `is_current`, some of it has time left."""
+        old_end_s, end_s = (each.local_end_s or each.end_s or math.inf for each in (old, offer))
+        if _get_dates(old)[:2] != _get_dates(offer)[:2] or end_s >= old_end_s:
+            return False
+        if not (copied := change.copied_fields) or "name" in copied or "value" in copied:  # It is no flyer's whole row.
+            return True
+        if "start_s" in copied or not (offer.start_s or offer.local_start_s):
+            return False
+        has_passed = (self._new.limit_to_time_zones(offer).end_s or 0.0) < self._time_s - END_TOLERANCE_S
+        has_other_edits = replace(offer, number=old.number, end_s=old.end_s, local_end_s=old.local_end_s) != old
+        return not has_passed or (is_current and not has_other_edits)
+
     def _find_loss(self, old_offer: Offer, offer: Offer) -> _Effect | None:
         for old, new in self._pair_periods(old_offer, offer):
             if new and self._is_started(old) and not self._is_started(new):
                 return _Effect.POSTPONED
-            if new and (new.start_s >= old.end_s or new.end_s <= old.start_s):
+            if new and not self._is_started(old) and _is_mostly_outside(old, new):
                 return _Effect.REPLACED
             if new and new.end_s < old.end_s and self._is_started(old):
                 return _Effect.SHORTENED
@@ -139,13 +155,21 @@ class _Comparison:
         return any((end_s or math.inf) < each.end_s < math.inf for each in own_periods)
 
     def _list_early_retirements(self, change: changes.UpsertOffers) -> list[str]:
-        """A file is next period's if it schedules offers, and starts none now."""
-        periods = [
-            min(filter(None, self._list_periods(offer, self._new)), default=None)
-            for offer in change.offers
-            if (old := self._old_offers.get(offer.offer_id)) is None or _get_dates(old) != _get_dates(offer)
-        ]
-        if not any(periods) or any(map(self._is_started, periods)):
+        """A file is of another period if none of its offers is served now, or if it schedules some and starts none."""
+        is_served = starts_offer = schedules_offer = False
+        for offer in change.offers:
+            old, periods = self._old_offers.get(offer.offer_id), self._list_periods(offer, self._new)
+            is_started, has_new_start = (
+                any(map(self._is_started, periods)),
+                old is None or _get_dates(old)[:2] != _get_dates(offer)[:2],
+            )
+            was_started = (
+                old is not None and is_started and any(map(self._is_started, self._list_periods(old, self._old)))
+            )
+            is_served |= is_started
+            starts_offer |= is_started and (has_new_start or not was_started)
+            schedules_offer |= has_new_start and any(periods) and not is_started
+        if not change.offers or starts_offer or (is_served and not schedules_offer):
             return []
         retired = map(self._old_offers.__getitem__, self._old_offers.keys() - {each.offer_id for each in change.offers})
         return [
@@ -254,10 +278,7 @@ def _describe_limits(offer: Offer) -> str:
     return " and ".join(f"{name} {list(values[:5])}" for name, values in pairs if values)
 
 
-def _is_deliberately_earlier_end(old: Offer, offer: Offer, copied_fields: Sequence[str]) -> bool:
-    """Only the end moves, and the change cannot be an earlier flyer: a file's whole row that names no start."""
-    old_end_s, end_s = (each.local_end_s or each.end_s or math.inf for each in (old, offer))
-    if _get_dates(old)[:2] != _get_dates(offer)[:2] or end_s >= old_end_s:
-        return False
-    names_start = bool(offer.start_s or offer.local_start_s) and "start_s" not in copied_fields
-    return names_start or not copied_fields or "name" in copied_fields or "value" in copied_fields
+def _is_mostly_outside(old: _Period, new: _Period) -> bool:
+    """Return whether they share less than half of the shorter one."""
+    shared_s = min(old.end_s, new.end_s) - max(old.start_s, new.start_s)
+    return shared_s < min(old.end_s - old.start_s, new.end_s - new.start_s) / 2

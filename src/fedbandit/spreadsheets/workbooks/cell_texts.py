@@ -17,6 +17,7 @@ from fedbandit.spreadsheets.workbooks.cells import Cell
 from fedbandit.spreadsheets.workbooks.number_formats import (
     FORMAT_LITERAL,
     apply_text_format,
+    find_displayed_zone,
     parse_unit,
     select_section,
 )
@@ -61,7 +62,8 @@ def _format_datetime(value: datetime, number_format: str) -> str:
     """A cell that displays no time is a date, whatever time it stores. An `end` then includes the whole day."""
     rounded = _round_to_second(value)
     has_time = _has_code(number_format, "hs") if is_date_format(number_format) else rounded.time() != time()
-    return rounded.isoformat(" ") if has_time else rounded.date().isoformat()
+    text = rounded.isoformat(" ") if has_time else rounded.date().isoformat()
+    return f"{text} {find_displayed_zone(number_format)}".rstrip()
 
 
 def describe_hidden_date_part(cell: Cell) -> str | None:

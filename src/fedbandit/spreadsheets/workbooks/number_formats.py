@@ -8,6 +8,8 @@ from decimal import Decimal
 from fedbandit.spreadsheets.number_cells import GENERIC_CURRENCY_SIGN
 
 FORMAT_LITERAL = re.compile(r'"[^"]*"|\[[^\]]*\]|[\\_*].')
+_LAST_LITERALS = re.compile(r'(?:"[^"]*"|\\.|[-+() Z]){1,50}\Z')
+_ZONE = re.compile(r"(?i:local(?: time)?)|(?:UTC|GMT)?[+-]\d\d?(?::?\d\d)?|\b(?:UTC|Z|[A-Z]{2,4}[TZ])\b")
 _SECTION_SEPARATOR = re.compile(f"{FORMAT_LITERAL.pattern}|(;)")
 _TEXT_SECTION = re.compile("@".join([f"((?:{FORMAT_LITERAL.pattern}|[-+$():/ ])*)"] * 2))
 _CONDITION = re.compile(r"\[(<=|>=|<>|<|>|=) *(-?\d{1,30}(?:\.\d{1,30})?)\]")
@@ -45,6 +47,13 @@ def apply_text_format(number_format: str, text: str) -> str:
         return text
     prefix, suffix = ("".join(map("".join, _TOKEN.findall(literals))) for literals in match.groups())
     return prefix.lstrip() + text + suffix.rstrip()
+
+
+def find_displayed_zone(number_format: str) -> str:
+    """Return the time zone that the last literals of a date's format display, such as `local`, or an empty string."""
+    literals = _LAST_LITERALS.search(_split_sections(number_format)[0])
+    match = _ZONE.search("".join(map("".join, _TOKEN.findall(literals[0]))).strip()) if literals else None
+    return match[0] if match else ""
 
 
 def select_section(number_format: str, number: Decimal | float) -> str:
