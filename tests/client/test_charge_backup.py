@@ -90,3 +90,13 @@ def test_one_read_error_does_not_discard_the_backup(tmp_path, monkeypatch):
     lose_database(store)
     upload_round(store)
     assert (Path.read_bytes, list_sums(store)) == (read_bytes, [1, 1])
+
+
+def test_backup_without_accounts_does_not_hide_the_copy_with_accounts(tmp_path):
+    store = open_store(tmp_path / "state", config_path=tmp_path / "store.toml")
+    content = (path := store.directory / charge_backup.FILE_NAME).read_bytes()
+    upload_round(store, "other")
+    path.write_bytes(content)
+    lose_database(store)
+    upload_round(store)
+    assert list_sums(store) == [1, 1] and store.status.reached_limit is None

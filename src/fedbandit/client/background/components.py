@@ -14,6 +14,7 @@ from fedbandit.client.http.transport import HoldingTransport, Transport
 from fedbandit.client.offers.blocklist import Blocklist
 from fedbandit.client.offers.views import load_latest_catalogue, load_view
 from fedbandit.client.results import ReachedLimit
+from fedbandit.client.storage.charge_backup import has_accounts
 from fedbandit.client.storage.copy_detector import CopyDetector
 from fedbandit.client.storage.event_journal import EventJournal
 from fedbandit.client.storage.file_task import FileTask
@@ -102,7 +103,7 @@ class Components:
         is_original = dependencies.copy_detector.verify_marker(saved)
         if is_original is False:
             self.uploader.mark_as_copy()
-        if charges.tables:
+        if has_accounts(charges):
             self.uploader.mark_as_rebuilt()
         if self.has_recovered_records:  # The recovered records can hold a seal, which needs a new marker.
             dependencies.copy_detector.expire_marker()

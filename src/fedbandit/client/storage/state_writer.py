@@ -115,6 +115,7 @@ class StateWriter:
             self._copy_detector.delete_expired_markers()
             if saves_charges:
                 self.charge_backup.save_charges()
+            self.charge_backup.save_secret(snapshot)
 
         committed, snapshot = unsaved.copy_rows(), self._number_snapshot(unsaved)
         self._run_call(commit_snapshot, on_wait)
