@@ -467,9 +467,10 @@ function describeLimits(ranking) {
   return JSON.stringify([describeRevision(ranking), store_tag, is_local, payloads_tag, ...limits]);
 }
 
-function describeEnds({ offers, time_s, capped_offer_ids = [] }) {
+// Only a store's learned order may be outdated. A holdout has no `level_ranks`, and its order is its rule.
+function describeEnds({ offers, time_s, store_tag, level_ranks = [], capped_offer_ids = [] }) {
   const ends = offers.map((each) => `${each.offer_id} ${each.ends_in_s === null || (time_s + each.ends_in_s).toFixed(2)}`);
-  return JSON.stringify([ends.sort(), [...capped_offer_ids].sort()]);
+  return JSON.stringify([store_tag, level_ranks.length, level_ranks.length ? ends.sort() : ends, [...capped_offer_ids].sort()]);
 }
 
 // The first line is a whole state, and each other one has changes. A power cut can leave the last one incomplete.

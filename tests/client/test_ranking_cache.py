@@ -121,3 +121,35 @@ def test_delivered_outcome_without_a_redemption_is_saved_only_with_a_cause(tmp_p
     file.save_state(EMPTY_RANKING)
     file.close()
     assert b"not redeemed" in path.read_bytes()
+
+
+@pytest.mark.parametrize("adapter_class", [PythonAdapter, pytest.param(NodeAdapter, marks=needs_node)])
+@pytest.mark.parametrize("holdout_flags", [(False, True), (True, True), (True, False)])
+def test_restarted_terminal_has_the_order_of_a_changed_holdout(
+    store, agent, tmp_path, monkeypatch, adapter_class, holdout_flags
+):
+    def get_terminal_ranking(client):
+        ranking = get_original_ranking(client)
+        offers = sorted(ranking.offers, key=lambda each: each.offer_id, reverse=bool(step_index))
+        return ranking._replace(offers=offers, level_scores=ranking.level_scores[: 0 if is_holdout else None])
+
+    get_original_ranking, step_index, is_holdout = type(store.client).get_terminal_ranking, 0, holdout_flags[0]
+    monkeypatch.setattr(type(store.client), "get_terminal_ranking", get_terminal_ranking)
+    store.coordinator.apply_change(UpsertOffers(tuple(Offer(each, payload="x" * 2_000) for each in "bcd")))
+    store.skip_time(61)
+    with ExitStack() as stack:
+        terminal = adapter_class(store, agent, tmp_path / "terminal", stack)
+        terminal.select_offer()
+        step_index, is_holdout = 1, holdout_flags[1]
+        store.coordinator.apply_change(UpsertOffers((Offer("b", payload="new"),)))
+        store.skip_time(200)
+        assert terminal.select_offer()[0][0] != "t"
+        shutil.copy(tmp_path / "terminal", path := tmp_path / "crashed")
+        if adapter_class is NodeAdapter:
+            agent.is_down = True
+            assert adapter_class(store, agent, path, stack).call_method("saveState")
+            ranking = msgspec.convert(json.loads(path.read_text())["ranking"], api.Ranking)
+        else:
+            ranking = stack.enter_context(closing(TerminalStateFile(path))).ranking.ranking
+    offer_ids = [each.offer_id for each in ranking.offers]
+    assert (offer_ids, not ranking.level_ranks) == (sorted(offer_ids, reverse=True), is_holdout)

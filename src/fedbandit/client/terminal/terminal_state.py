@@ -45,6 +45,17 @@ class SavedRanking(msgspec.Struct, frozen=True):
         interval_s = max(RANKING_SAVE_INTERVAL_S, RANKING_SAVE_S_PER_OFFER * len(self.ranking.offers))
         return abs(self.ranking_unix_time_s - other.ranking_unix_time_s) < interval_s
 
+    def can_reuse_lists(self, other: "SavedRanking") -> bool:
+        """Only a store's learned order may be outdated. A holdout has no `level_ranks`, and its order is its rule."""
+        rankings = self.ranking, other.ranking
+        orders = [None if each.level_ranks else [offer.offer_id for offer in each.all_offers] for each in rankings]
+        return (
+            self.is_recent(other)
+            and self.ranking.store_tag == other.ranking.store_tag
+            and orders[0] == orders[1]
+            and self.ranking.has_same_offers(other.ranking)
+        )
+
     def is_equivalent(self, other: "SavedRanking") -> bool:
         """Ignore the durations and the order, which change at every refresh. A changed end is a new revision."""
         return (
@@ -140,7 +151,7 @@ class TerminalStateFile:
         rows: dict[int, object] = {_HEADER_ROW_ID: replace(saved, ranking=replace(ranking.omit_lists(), payloads=None))}
         if ranking.payloads != previous.ranking.payloads or lists is None:
             rows[_PAYLOADS_ROW_ID] = _Payloads(ranking.payloads)
-        if lists is None or not (saved.is_recent(lists) and ranking.has_same_offers(lists.ranking)):
+        if lists is None or not saved.can_reuse_lists(lists):
             rows[_LISTS_ROW_ID], lists = replace(ranking, payloads=None), saved
         for row_id, record in rows.items():
             query = "REPLACE INTO terminal (rowid, state) VALUES (?, ?)"
