@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import struct
+import zlib
 from collections import Counter
 from datetime import date, datetime
 from unittest.mock import patch
@@ -23,6 +25,7 @@ from fedbandit.client.coupons.revisions import Part, format_revisions, parse_rev
 from fedbandit.client.coupons.totals_export import read_store_rows
 from fedbandit.client.coupons.totals_files import EXPORT_NAMES, TotalsRow, format_csv
 from fedbandit.client.decisions.offline_decisions import OfflineDecision
+from fedbandit.client.storage import event_journal
 from fedbandit.client.storage.database import Database
 from fedbandit.client.storage.records import Records, Table
 from fedbandit.protocol.clock import DAY_S, HOUR_S
@@ -384,7 +387,9 @@ def test_withdrawal_that_a_restored_store_repeats_counts_once(store, tmp_path):
     assert sum_by_day(tmp_path / "exports") == {(get_day(store.clock.true_s), "apple"): (1, 0)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fingerprints' key is lost with the database")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the fingerprints' key is lost with both charges.backup files"
+)
 def test_redemption_that_is_repeated_after_the_loss_of_a_store_without_a_grant_counts_once(store, tmp_path):
     for _ in range(2):
         store.client.record_outcome(Coupon.parse_reference(f"{PREFIX}-0").code, True)
@@ -393,3 +398,58 @@ def test_redemption_that_is_repeated_after_the_loss_of_a_store_without_a_grant_c
         shutil.rmtree(store.directory)
         store.start_client()
     assert sum_by_day(tmp_path / "exports") == {(get_day(store.clock.true_s), ""): (0, 1)}
+
+
+@pytest.mark.parametrize("lost_pattern", ["store.sqlite3*", "*"])
+def test_recovered_store_without_a_grant_counts_a_repeated_redemption_once(coordinator, tmp_path, lost_pattern):
+    config_path = tmp_path / "other.toml" if lost_pattern == "*" else None
+    store = Store(coordinator, tmp_path / "state", config_path=config_path)
+    for _ in range(3):
+        store.client.record_outcome(Coupon.parse_reference(f"{PREFIX}-0").code, True)
+        store.client.close()
+        export_totals(store, tmp_path / "exports")
+        for path in store.directory.glob(lost_pattern):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        store.start_client()
+    assert sum_by_day(tmp_path / "exports") == {(get_day(store.clock.true_s), ""): (0, 1)}
+
+
+@pytest.mark.parametrize(
+    "saved_count",
+    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no series is saved"))],
+)
+def test_journal_of_release_0_4_counts_once_after_a_restore(store, tmp_path, saved_count):
+    for _ in range(saved_count):
+        store.client.close()
+        store.start_client()
+        store.serve_customers(1, eligible_offer_ids=["apple"])
+    store.skip_time(11)
+    store.serve_customers(3, eligible_offer_ids=["apple"])
+    write_journal(store)
+    export_totals(store, tmp_path / "exports")  # Release 0.4.0 also adds these events to the day's last series.
+    store.crash_client()
+    for path in event_journal.list_paths(store.directory):
+        content = b""
+        for batch in event_journal.read_batches(path):
+            events = [msgspec.structs.replace(each, counts=None) for each in batch.events]
+            body = msgspec.msgpack.encode((1, batch.position, events))
+            content += struct.pack("<II", len(body), zlib.crc32(body)) + body
+        path.write_bytes(content)
+    store.start_client()
+    store.serve_customers(1, eligible_offer_ids=["apple"])
+    store.client.close()
+    export_totals(store, tmp_path / "exports")
+    assert sum_by_day(tmp_path / "exports") == {(get_day(store.clock.true_s), "apple"): (saved_count + 4,) * 2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the other store learns the coupon's offer")
+def test_redemption_of_a_moved_terminals_coupon_is_billed_to_its_offer(store, tmp_path):
+    config = create_config(store_id="other")
+    other = Store(Coordinator(store.clock, segments={"other": "all"}), tmp_path / "other", config=config)
+    other.client.import_decision(OfflineDecision(PREFIX, 0, "apple"))
+    store.client.record_outcome(Coupon.parse_reference(f"{PREFIX}-0").code, True)
+    for each in (store, other):
+        each.client.close()
+    paths = export_totals(store, tmp_path / "exports"), tmp_path / "other.csv"
+    write_export(paths[1], read_store_rows("other", other.directory))
+    assert sum_by_day(*paths) == {(get_day(store.clock.true_s), "apple"): (1, 1)}

@@ -5,6 +5,7 @@ Invariants:
   a start and an export add unchanged. So each decision and each first redemption that survives a crash counts once.
 - Only one process adds to a series of a day, and each count raises its `event_count`. So of two exports of a series
   the one with more events includes the other, and different series have different events, whatever was rolled back.
+  The replay of a journal of release 0.4.0 continues that release's series, with events that it has counted there too.
 - A snapshot rewrites only the counts since the last `merge_recent`, so its size does not grow during a day.
 """
 
@@ -58,7 +59,7 @@ class DailyTotals:
         self._cached_prints: dict[str, tuple[dict[str, int], tuple[Count]]] = {}
         """For `_day`, by offer: the series' prints, and the count of one print."""
         self._replayed_counts: Sequence[Count] | None = None
-        self._has_changes = False
+        self._has_changes = self._is_replaying = False
         self.set_time_zone(UTC)
 
     def set_time_zone(self, time_zone: tzinfo) -> None:
@@ -79,7 +80,9 @@ class DailyTotals:
     def add_count(self, day: int, offer_id: str, is_redemption: bool, step: int, decision_id: str | None) -> None:
         """`step` is 1, or -1 to correct an earlier count. Pass `decision_id` if the event can be reported again."""
         if self._replayed_counts is None:
-            self._new_counts += (count := (self._series_id, day, offer_id, is_redemption, step, decision_id),)
+            # Release 0.4.0 has counted its journal's events in the day's last series, except those without an offer.
+            series_id = self._find_earlier_series_id(day) if self._is_replaying and offer_id else self._series_id
+            self._new_counts += (count := (series_id, day, offer_id, is_redemption, step, decision_id),)
             self.apply_count(count)
 
     def add_print(self, offer_id: str, time_s: float) -> None:
@@ -115,11 +118,11 @@ class DailyTotals:
     @contextmanager
     def replay_counts(self, counts: Sequence[Count] | None) -> Iterator[None]:
         """Add an event's `counts` in place of those that its replay causes. Events of release 0.4.0 have None."""
-        self._replayed_counts = counts
+        self._replayed_counts, self._is_replaying = counts, True
         for count in counts or ():
             self.apply_count(count)
         yield
-        self._replayed_counts, self._new_counts = None, ()
+        self._replayed_counts, self._new_counts, self._is_replaying = None, (), False
 
     def list_days(self) -> dict[date, DaySeries]:
         return {
@@ -144,6 +147,11 @@ class DailyTotals:
         if self._has_changes:
             unsaved.put_section(Section.RECENT_TOTALS, self._recent)
             self._has_changes = False
+
+    def _find_earlier_series_id(self, day: int) -> str:
+        """Return the last series of `day` that another process has saved, or else this process's."""
+        series = _merge_series(self._encoded_days.get(day), self._recent.get(day, {}))
+        return next((each for each in reversed(series) if each != self._series_id), self._series_id)
 
 
 def _merge_series(encoded: bytes | None, recent: DaySeries) -> DaySeries:
