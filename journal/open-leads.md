@@ -32,3 +32,15 @@ Independent testers and developers (all models) read these in the code, or saw t
 
 - One run showed an ended offer at 36% for a pooled rate of 27.5%. [180 simulated runs](bugs/n-ended-offer-above-pooled-rate.md) did not.
 - In `centralized`, the cycles' fit ignores the shocks' variance, and takes daily drift for cycles. The chain's estimator has the same line.
+
+## From the checks of 0.5.0's fixes
+
+- Three aggregator replicas were frozen for 75 s just after their start. The two that resumed stayed blocked, once.
+- `status` exits with 0 while masked merges stall, and `stores list` shows a store as active while a missing terminal stops its sharing.
+- An import of over 25,000 stores checks its consequences part by part.
+- A seal under a stale ledger at a period's boundary. Forks with caps, holdouts or three replicas.
+- A 3.6 MB flyer failed over 2 Mbit/s between replicas. A gateway's round trip above 1 s may pin its window at 2.
+- A weekend offer printed half of its cap with Sunday closed. Gains may ignore caps. A rise after the first day may be taken for the slope of keys.
+- Expired offline codes may be billed. A Node.js terminal with an unwritable `statePath` may stay missing.
+- A separate click 0.9 s after Pause resumes the offer. In a text column, the format `000\ 000` loses its space.
+- Users' files keep trusting a replaced authority, and the manual's restart loop cannot install certificates after their expiry.

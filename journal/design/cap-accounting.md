@@ -52,3 +52,9 @@ and in the next epoch it ignores what repeats its own grants.
 **A machine's snapshot, while it is offline (K436).** It equals a reboot after the snapshot's time, and an offline store must print after a reboot.
 
 **Late redemptions (K410)** were not attempted again. [pacing.md](pacing.md) has the attempts.
+
+## An independent check of the two proofs
+
+An independent tester (a model) found the proof for K417 **unsound**: it assumes that one store can receive a round before any other learns of it. A fix to try: release a round only
+after a majority of the stores hold its witness, and after a start, grant only once a majority has reported. The proof for K436 holds only if no state survives outside the snapshot,
+such as a terminal's. Both stay open bugs.

@@ -224,7 +224,7 @@ def test_aggregator_listens_within_the_requested_ports(start_command):
     read_until(demo, "lose their link")
     children = psutil.Process(demo.pid).children(recursive=True)
     ports = {each.laddr.port for child in children for each in child.net_connections() if each.status == "LISTEN"}
-    assert ports == {port + 1, port + 4}
+    assert ports == {port + 1, port + 3, port + 4, port + 6}  # Each replica's HTTPS port and control port.
 
 
 @pytest.mark.slow

@@ -1,3 +1,4 @@
+import secrets
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
@@ -21,3 +22,10 @@ def test_default_worker_count_follows_the_cpu_quota(tmp_path, monkeypatch):
     monkeypatch.setattr("os.sched_getaffinity", lambda pid: range(64))
     monkeypatch.setattr("fedbandit.server.config.count_available_cores", lambda: 2.5)
     assert replace(config, worker_count=None).get_worker_count() == 2
+
+
+def test_free_ports_exclude_those_that_browsers_refuse(monkeypatch):
+    candidates = iter([6_565, 6_000])
+    choose = secrets.choice
+    monkeypatch.setattr(secrets, "choice", lambda ports: next(candidates, None) or choose(ports))
+    assert find_free_ports(3) not in (6_565, 6_000)

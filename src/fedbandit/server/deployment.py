@@ -36,6 +36,10 @@ CA_KEY_FILE_NAME = "ca.key"
 REPLICA_FILE_NAME = "replica.toml"
 PORTS_PER_REPLICA = 3
 ELECTION_TIMEOUTS_PER_REQUEST = 12
+BROWSER_BLOCKED_PORTS = frozenset(
+    (1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, *range(6665, 6670), 6679, 6697, 10080)
+)
+"""The Fetch standard's bad ports from 1024 on. A browser cannot open a replica's pages on one."""
 FREE_PORT_RANGE = range(2_000, 16_384)
 """Below the ephemeral ports, which an outgoing connection can take before a replica binds. Some start at 16,384."""
 
@@ -167,6 +171,8 @@ def find_free_ports(count: int) -> int:
     """
     while True:
         first_port = secrets.choice(FREE_PORT_RANGE[:-count:count])
+        if not BROWSER_BLOCKED_PORTS.isdisjoint(range(first_port, first_port + count)):
+            continue
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             locks = []
             for port in range(first_port, first_port + count):
