@@ -42,3 +42,4 @@ A round spends at most 50 ms on groups that a change may have ended, the longest
 - Limiting an offer to a new list of 25,000 stores takes about 100 kB, because a store cannot skip to its range. Pauses and shorter lists precede it.
 - A store's profile is sent whole, which is large only with about a hundred long tags.
 - A store of 0.4.0 still withholds an offer whose filter was widened, until the patch arrives.
+- It also needs a link that carries its whole state. Sending it the patch instead delayed recalls on better links ([N901](../bugs/n901-old-store-gets-no-offer-state.md)).

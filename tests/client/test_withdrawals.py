@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import zlib
 from contextlib import suppress
 
 import pytest
@@ -18,6 +19,7 @@ from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.catalogue_formats import WHOLE_STATE_FORMAT
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.offer_state import apply_offer_state
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile
 from fedbandit.protocol.view import MIN_PART_BYTES, View, ViewVersion
 from tests.client.harness import START_S, STORE_ID
@@ -149,10 +151,17 @@ def test_existing_system_starts_with_the_reply_that_withholds_the_offers(knows_b
     assert view.lacks_catalogue and served.uses_existing_system and not list_terms(served)
 
 
-def test_store_of_format_2_gets_the_patch_if_its_link_loses_the_whole_offer_state():
+@pytest.mark.parametrize("has_begun_patch", [False, True])
+def test_store_of_format_2_gets_an_offer_state_above_its_part_size(has_begun_patch):
     offers = create_listed_offers()
-    link, new = Link(Catalogue(tuple(offers))), Catalogue((*offers[1:], *draw_offers(50)))
-    assert link.build_view(new, catalogue_format=WHOLE_STATE_FORMAT).patch_part
+    old, flyer = Catalogue(tuple(offers)), [replace(x, number=1_000 + n) for n, x in enumerate(draw_offers(50))]
+    link, fields = Link(old), {"catalogue_format": WHOLE_STATE_FORMAT}
+    if has_begun_patch:
+        part = link.build_view(Catalogue((*offers, *flyer)), served_epoch=None, **fields).patch_part
+        fields |= {"patch_tag": part.patch_tag, "patch_offset": len(part.data)}
+    state = link.build_view(Catalogue((replace(offers[0], is_paused=True), *offers[1:], *flyer)), **fields).offer_state
+    assert state is not None and len(state) > MIN_PART_BYTES
+    assert list_terms(apply_offer_state(old, zlib.decompress(state))) == list_terms(old)[1:]
 
 
 def test_damaged_pages_raise_only_protocol_errors():

@@ -138,9 +138,9 @@ class SectionCache:
             return None
         is_by_number = known.served_epoch == epoch
         if known.catalogue_format == WHOLE_STATE_FORMAT:
+            # Also above `max_part_bytes`, which every lost reply lowers, even if the link can carry the state.
             whole = self._offer_states.encode_format_2(catalogue, is_by_number=is_by_number)
-            is_too_large = known.max_part_bytes < min(len(whole.encoded), MAX_PART_BYTES)  # The patch has parts.
-            return None if is_too_large or whole.tag == known.offer_state_tag else whole.encoded
+            return None if whole.tag == known.offer_state_tag else whole.encoded
         if (base := self._bases.find_catalogue(known.catalogue_tag)) is not None:
             state = self._offer_states.compare_catalogues(base, catalogue)
         else:
