@@ -10,17 +10,22 @@ from fedbandit.coordinator.state.coordinator_state import Segment
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, view_rows
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.privacy.budget import convert_to_nanoepsilon
+from fedbandit.protocol.catalogue_formats import decode_catalogue
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import pack_values
 from fedbandit.protocol.limits import MAX_INCREMENTS_PER_RESEND
 from fedbandit.protocol.messages import RESEND_PATH, Grant, Hold, ResendReply, ReserveRequest, UploadReply, ViewReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode
-from fedbandit.protocol.view import ViewVersion, compute_checksum
+from fedbandit.protocol.store_profile import EMPTY_PROFILE
+from fedbandit.protocol.view import OfferStatePart, ViewVersion, compute_checksum
+from fedbandit.protocol.withdrawals import KeyType, encode_pages, list_pause_rules
 from tests.faults import chain, events
 from tests.faults.checkers import CHECKERS, delivery, find_violations
+from tests.faults.checkers.changes import check_recalls_are_in_every_reply
 from tests.faults.checkers.decisions import AGE_TOLERANCE_S, check_view_age_is_not_overstated
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.checkers.totals import check_totals
+from tests.faults.checkers.views import complete_views
 from tests.faults.history import History, ProcessRecord
 from tests.faults.in_process import Delivery, Simulation
 from tests.faults.planted_bugs import PLANTED_BUGS
@@ -162,6 +167,14 @@ def omit_a_model_that_the_store_lacks(history):
     download, upload = history.get_exchanges(ViewReply)[0], get_last_upload(history)
     download.request = replace(download.request, known=replace(upload.request.known, estimates_tag=b""), hold=None)
     download.reply = replace(download.reply, view=replace(upload.reply.view, estimates=None))
+
+
+@corrupt_for("check_one_version_has_one_view")
+def send_a_profile_instead_of_the_catalogue(history):
+    download, upload = history.get_exchanges(ViewReply)[0], get_last_upload(history)
+    download.request = replace(download.request, known=replace(upload.request.known, catalogue_tag=b""), hold=None)
+    view = replace(upload.reply.view, catalogue=None, profile=EMPTY_PROFILE, lacks_catalogue=True)
+    download.reply = replace(download.reply, view=view)
 
 
 @corrupt_for("check_replies_are_current")
@@ -428,6 +441,23 @@ def test_every_checker_has_a_corruption_or_a_planted_bug():
 
 def test_intact_history_passes(recorded_files):
     assert find_violations(History(recorded_files)) == []
+
+
+@pytest.mark.parametrize("key_type", [KeyType.INDEX, KeyType.NUMBER])
+@pytest.mark.parametrize("recall_page_index", [0, 1, None])
+def test_offer_state_in_two_replies_must_include_the_recall(recorded_files, key_type, recall_page_index):
+    history = History(recorded_files)
+    *_, (first, view), (second, _) = complete_views(history)
+    offer, other_offer, *_ = decode_catalogue(view.catalogue).offers
+    recall_key, other_key = (0, 1) if key_type == KeyType.INDEX else (offer.number, other_offer.number)
+    for time_s, is_paused in (history.exchanges[0].sent.time_s - 1, 0), (first.sent.time_s - 1e-3, 1):
+        history.add_harness_event(events.OfferPaused(time_s, time_s, offer.offer_id, is_paused, True))
+    for index, exchange in enumerate([first, second]):
+        key = recall_key if index == recall_page_index else other_key
+        pages = encode_pages(list_pause_rules([key], uses_existing_system=False))
+        replace_in_reply(exchange, "view", offer_state=OfferStatePart(b"state", key_type, 2, index, pages))
+    expected = [f"the offer state of {first} allows {offer.offer_id}"] if recall_page_index is None else []
+    assert list(check_recalls_are_in_every_reply(history)) == expected
 
 
 def test_view_age_counts_from_the_request_of_the_copy_that_asked_first(recorded_files):

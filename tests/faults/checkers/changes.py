@@ -58,17 +58,23 @@ def check_recalls_are_in_every_reply(history: History) -> Iterator[str]:
         catalogue = Catalogue((replace(offer, is_paused=False),))
         return apply_offer_state(catalogue, zlib.decompress(offer_state)).offers[0].is_paused
 
+    pages_by_state = defaultdict(dict)  # The tag is a hash of all pages, so those of all replies belong together.
+    for exchange, _ in views:
+        if isinstance(part := exchange.reply.view.offer_state, OfferStatePart):
+            pages_by_state[part.state_tag].update(enumerate(part.pages, part.first_index))
+
     def is_withdrawn(part: OfferStatePart, base: bytes | None, offer: Offer) -> bool | None:
-        """Return None if the pages say nothing: the store's catalogue lacks the offer, or other pages may name it."""
+        """Return None if `base` does not serve `offer`, or if a page that no reply carried may name it."""
+        pages = pages_by_state[part.state_tag] | dict(enumerate(part.pages, part.first_index))
         catalogue = Catalogue((replace(offer, is_paused=False),))
         if part.key_type == KeyType.INDEX:
             catalogue = decode_catalogue(base)
             if not any(each.offer_id == offer.offer_id and not each.is_paused for each in catalogue.offers):
                 return None
-        rules = [rule for page in part.pages for rule in decode_page(zlib.decompress(page))]
+        rules = [rule for page in pages.values() for rule in decode_page(zlib.decompress(page))]
         allowed = apply_rules(catalogue, rules, KeyType(part.key_type), "", EMPTY_PROFILE)
         is_paused = any(each.offer_id == offer.offer_id and each.is_paused for each in allowed.offers)
-        return is_paused or (False if len(part.pages) == part.page_count else None)
+        return is_paused or (False if len(pages) == part.page_count else None)
 
     offers_by_epoch = defaultdict(dict)  # An offer has one number in an epoch.
     for exchange, view in views:

@@ -47,11 +47,11 @@ def complete_views(history: History) -> Iterator[tuple[Exchange, CompleteView]]:
             elif part.offset + len(part.data) == part.patch_bytes:
                 catalogue = apply_patch(catalogue or b"", zlib.decompress(patches[part.patch_tag]))
                 sections_by_tag[compute_tag(catalogue)] = catalogue
-        has_precursor, hold = bool(part or view.offer_state or view.profile), getattr(exchange.request, "hold", None)
+        has_precursor, hold = bool(part or view.offer_state), getattr(exchange.request, "hold", None)
         is_deferred = hold and hold.estimates_delay_s > min(hold.timeout_s, exchange.held_s) and not view.has_sections
         is_lacking = {
             "catalogue": has_precursor and view.lacks_catalogue,
-            "estimates": is_deferred or (has_precursor and view.lacks_estimates),
+            "estimates": is_deferred or ((has_precursor or view.profile is not None) and view.lacks_estimates),
             "checksum": isinstance(exchange.reply, Notice),
         }
         lacking = frozenset(filter(is_lacking.get, is_lacking))
