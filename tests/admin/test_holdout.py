@@ -107,9 +107,43 @@ def test_stores_that_printed_nothing_are_left_out_with_a_warning(seed):
         [Block(store_ids[:20], store_ids[20:])],
         dict(zip(store_ids, zip(checkouts, values, strict=True), strict=True)),
     )
-    assert compare_groups(blocks, totals) == compare_groups(blocks, {key: totals[key] for key in store_ids[1 + seed :]})
+    result = compare_groups(blocks, totals)
+    expected = compare_groups(blocks, {key: totals[key] for key in store_ids[1 + seed :]})
+    assert (result.gain, result.gained_value) == (expected.gain, expected.gained_value)
+    assert result.gain_lower <= expected.gain_lower and result.gain_upper >= expected.gain_upper
     (warning,) = describe_omitted_stores(blocks, totals)
-    assert warning.startswith(f"leaving out {1 + seed} stores that are in the holdout and seem to have printed no")
+    assert warning.startswith(f"{1 + seed} holdout stores ({', '.join(map(repr, store_ids[: 1 + seed]))}) have the")
+
+
+def draw_totals(seed, log_sd, zero_shares):
+    """Return the blocks and totals of equal groups. `zero_shares` has the holdout's and the learning stores'."""
+    generator, store_ids = np.random.default_rng(seed), [str(index) for index in range(2_000)]
+    checkouts = generator.integers(20_000, 60_000, 2_000)
+    values = generator.binomial(checkouts, 0.04 * generator.lognormal(0, log_sd, 2_000))
+    values[generator.random(2_000) < np.repeat(zero_shares, [500, 1_500])] = 0
+    totals = dict(zip(store_ids, zip(checkouts, values, strict=True), strict=True))
+    return [Block(store_ids[:500], store_ids[500:])], totals
+
+
+@pytest.mark.parametrize(
+    ("log_sd", "zero_shares"), [(0.35, (0.3, 0)), (0.5, (0.3, 0)), (0.15, (0.06, 0.06)), (0.5, (0.3, 0.3))]
+)
+def test_stores_without_value_cause_neither_a_gain_nor_a_loss(log_sd, zero_shares):
+    results = [compare_groups(*draw_totals(seed, log_sd, zero_shares)) for seed in range(40)]
+    assert np.mean([each.gain for each in results]) == pytest.approx(0, abs=0.02)
+    assert np.mean([each.gain_lower <= 0 <= each.gain_upper for each in results]) >= 0.9
+
+
+@pytest.mark.parametrize(("zero_shares", "true_gain"), [((0.2, 0), 0.25), ((0, 0.2), -0.2)])
+def test_interval_covers_the_gain_if_the_values_of_zero_are_real_outcomes(zero_shares, true_gain):
+    results = [compare_groups(*draw_totals(seed, 0.15, zero_shares)) for seed in range(40)]
+    assert np.mean([each.gain_lower <= true_gain <= each.gain_upper for each in results]) >= 0.9
+
+
+def test_comparison_is_refused_if_too_few_stores_have_a_value():
+    totals = {"a": (900, 0), "b": (900, 30), "c": (900, 31), "d": (900, 32), "e": (900, 0)}
+    with pytest.raises(InputError, match=r"1 holdout stores \('a'\) and 1 learning stores \('e'\) have the value 0"):
+        compare_groups([Block(["a", "b"], ["c", "d", "e"])], totals)
 
 
 @pytest.mark.parametrize("mean_count", [0.02, 0.2, 1.0, 3.0])

@@ -23,9 +23,9 @@ from fedbandit.spreadsheets.respelling import check_respelled_ids
 CONFIDENCE = 0.95
 MIN_EFFECTIVE_SHARE = 1 / 3
 """A few stores dominate if Kish's effective number of stores, by value, is below this share of all."""
-_PEER_COUNT = 30
-_SILENCE_MARGIN = 2.0
-"""A store that does print is taken for one that does not in about exp(-this) of the comparisons."""
+MIN_SILENT_CHECKOUT_COUNT = 200
+"""Below this checkout count, a value of 0 is common in a store that prints coupons."""
+_MAX_LISTED_ID_COUNT = 10
 
 StoreTotals = Mapping[str, Sequence[float]]
 """Each store's checkout count and redeemed value."""
@@ -57,41 +57,60 @@ def describe_omitted_stores(blocks: Sequence[Block], totals: StoreTotals) -> lis
     store_ids = {store_id for block in blocks for store_id in block.holdout_ids + block.learning_ids}
     absent_ids, other_ids = sorted(store_ids - totals.keys()), sorted(totals.keys() - store_ids)
     check_respelled_ids("store_id", other_ids, absent_ids)
-    reasons = {
-        "the file lacks": absent_ids,
-        "were not in the draw": other_ids,
-        "are in the holdout and seem to have printed no coupons in many checkouts": _find_silent_ids(blocks, totals),
-    }
-    return [
+    reasons = {"the file lacks": absent_ids, "were not in the draw": other_ids}
+    warnings = [
         f"leaving out {len(ids):,} stores that {reason}, such as {ids[0]!r}" for reason, ids in reasons.items() if ids
     ]
+    if _find_silent_ids(store_ids, totals):
+        warnings.append(
+            f"{_describe_silent_stores(blocks, totals)}. The totals cannot show whether they printed coupons, so the "
+            "gain excludes them in both groups, and its interval also covers the result with them"
+        )
+    return warnings
 
 
-def _find_silent_ids(blocks: Sequence[Block], totals: StoreTotals) -> list[str]:
-    """Return the holdout's stores without any value whose checkouts would have given some, by its other stores.
+def _find_silent_ids(store_ids: Iterable[str], totals: StoreTotals) -> list[str]:
+    """Return the stores with the value 0 in at least `MIN_SILENT_CHECKOUT_COUNT` checkouts."""
+    rows = ((store_id, *totals[store_id]) for store_id in store_ids if store_id in totals)
+    return sorted(store_id for store_id, count, value in rows if count >= MIN_SILENT_CHECKOUT_COUNT and not value)
 
-    A value is a sum of Poisson counts, so it is 0 with a probability of at most exp(-mean^2 / variance). The learning
-    stores with a similar mean show the variance.
-    """
-    store_ids = [each for block in blocks for each in block.holdout_ids if each in totals]
-    checkouts, values = np.array([totals[each] for each in store_ids], float).reshape(-1, 2).T
-    peers = sorted(tuple(totals[each]) for block in blocks for each in block.learning_ids if each in totals)
-    peer_checkouts, peer_values = np.array([each for each in peers if each[0]], float).reshape(-1, 2).T
-    if not (values.any() and peer_values.any()):
-        return []
-    means = checkouts * values.sum() / checkouts[values > 0].sum()
-    peer_means = peer_checkouts * peer_values.sum() / peer_checkouts.sum()
-    sums = np.append(0.0, np.cumsum((peer_values - peer_means) ** 2 / peer_means))
-    count = min(_PEER_COUNT, len(peer_means))
-    starts = np.clip(np.searchsorted(peer_means, means) - count // 2, 0, len(peer_means) - count)
-    min_means = (sums[starts + count] - sums[starts]) / count * (math.log(len(store_ids)) + _SILENCE_MARGIN)
-    return sorted(store_ids[index] for index in np.flatnonzero((values == 0) & (means > min_means)))
+
+def _describe_silent_stores(blocks: Sequence[Block], totals: StoreTotals) -> str:
+    groups = {
+        "holdout": _find_silent_ids((each for block in blocks for each in block.holdout_ids), totals),
+        "learning": _find_silent_ids((each for block in blocks for each in block.learning_ids), totals),
+    }
+    descriptions = (
+        f"{len(ids):,} {name} stores ({', '.join(map(repr, ids[:_MAX_LISTED_ID_COUNT]))}"
+        f"{', ...' if len(ids) > _MAX_LISTED_ID_COUNT else ''})"
+        for name, ids in groups.items()
+        if ids
+    )
+    return f"{' and '.join(descriptions)} have the value 0 in {MIN_SILENT_CHECKOUT_COUNT} or more checkouts"
 
 
 def compare_groups(blocks: Sequence[Block], totals: StoreTotals) -> Comparison:
-    """The stores that `describe_omitted_stores` names are left out."""
-    silent_ids = set(_find_silent_ids(blocks, totals))
-    blocks = _merge_small_blocks(blocks, {key: row for key, row in totals.items() if key not in silent_ids})
+    """The stores that `describe_omitted_stores` names are left out, by the same rule in both groups.
+
+    A value of 0 is either a failure to print or a real outcome, so the interval covers the results of both cases.
+    """
+    inclusive = _compare_listed_stores(blocks, totals)
+    store_ids = (each for block in blocks for each in block.holdout_ids + block.learning_ids)
+    if not (silent_ids := set(_find_silent_ids(store_ids, totals))):
+        return inclusive
+    try:
+        result = _compare_listed_stores(blocks, {key: row for key, row in totals.items() if key not in silent_ids})
+    except InputError as error:
+        raise InputError(f"{_describe_silent_stores(blocks, totals)}; without them, {error}") from error
+    return msgspec.structs.replace(
+        result,
+        gain_lower=min(result.gain_lower, inclusive.gain_lower),
+        gain_upper=max(result.gain_upper, inclusive.gain_upper),
+    )
+
+
+def _compare_listed_stores(blocks: Sequence[Block], totals: StoreTotals) -> Comparison:
+    blocks = _merge_small_blocks(blocks, totals)
     sizes = [len(block.holdout_ids) + len(block.learning_ids) for block in blocks]
     learning_value, learning = _estimate_group([block.learning_ids for block in blocks], sizes, totals, "learning")
     holdout_value, holdout = _estimate_group([block.holdout_ids for block in blocks], sizes, totals, "holdout")
