@@ -156,6 +156,7 @@ def test_offer_that_returns_with_a_new_start_is_less_certain_than_one_that_was_n
     chain.run_estimator()
     tea = chain.get_estimates()["tea"]
     assert tea.rate_lower < expected.rate_lower and tea.rate_upper >= expected.rate_upper
+    assert tea.rate_upper / tea.rate_lower < 2 * expected.rate_upper / expected.rate_lower
 
 
 @pytest.mark.parametrize("keeps_start", [False, True])

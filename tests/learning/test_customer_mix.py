@@ -10,13 +10,17 @@ from fedbandit.learning.estimator import estimate_models, summarize_estimate
 from fedbandit.learning.view.demand import draw_panel_numbers
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.clock import DAY_S
+from tests.expected_failures import guard_setup
 from tests.learning.samples import START_S, describe_chain, draw_evidence
 
 STORE_COUNT, WEEK_S = 100, 7 * DAY_S
 
 
-def draw_flyers(keyless_shares, keyless_ratio, rng, week_count=5, offer_count=4):
-    """Every store's rate over all customers is 0.1. A quarter of the stores measure every other day."""
+def draw_flyers(keyless_shares, keyless_ratio, rng, week_count=5, offer_count=4, offer_factors=(1.0, 1.0)):
+    """Every store's rate over all customers is 0.1. A quarter of the stores measure every other day.
+
+    `offer_factors` scales the rates of all customers and of those with a key, each by offer of a flyer.
+    """
     chain = describe_chain(STORE_COUNT, 0, START_S + week_count * WEEK_S - DAY_S)
     starts_s = (START_S + np.arange(week_count * offer_count) // offer_count * WEEK_S).tolist()
     offers = (Offer(str(number), number, start_s=each, end_s=each + WEEK_S) for number, each in enumerate(starts_s))
@@ -27,6 +31,7 @@ def draw_flyers(keyless_shares, keyless_ratio, rng, week_count=5, offer_count=4)
         rates = np.where(sequences == 0, 0.1, keyed_rates)[:, None] * rng.lognormal(
             -0.02, 0.2, (STORE_COUNT, offer_count)
         )
+        rates *= np.where(sequences[:, None] == 0, *offer_factors)
         table = draw_evidence(chain, rates, START_S + day * DAY_S + 60, rng, 60)
         table = table[draw_panel_numbers(chain.store_keys[table["store_index"]], table["slot_id"]) < 0.25]
         stores = table["store_index"]
@@ -78,3 +83,12 @@ def test_no_row_is_dated_before_the_start_of_its_offer():
 def test_rates_stay_those_of_all_customers_once_the_keyless_customers_rows_are_evicted():
     table, chain = draw_flyers(0.75, 0.05, np.random.default_rng(0))
     assert summarize_table(table[table["sequence"] > 1], chain).rate == pytest.approx(0.1, rel=0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all offers share one slope in the keyless share")
+def test_intervals_cover_an_offer_that_keyless_customers_prefer():
+    """The last offer of each flyer has the rate 0.22 over all customers, and a quarter of the others' with a key."""
+    with guard_setup():
+        factors = ([1, 1, 1, 2.2], [1, 1, 1, 0.25])
+        summary = summarize_table(*draw_flyers(0.75, 0.05, np.random.default_rng(0), offer_factors=factors))
+    assert summary.lower[0, -1] < 0.22 < summary.upper[0, -1]

@@ -173,6 +173,9 @@ def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
         summary = late_scenarios.run_scenario(name, seed)[-1]
         assert rates[-1, 0] == pytest.approx(1, abs=0.35)
         assert summary.upper[0, 0] < max_width * summary.lower[0, 0]
+        evidence_age_s = late_scenarios.run_scenario(name, seed)[1][-1]
+        true_rate = RATES[0] * late_scenarios.SCENARIOS[name].get_rate_factor(evidence_age_s)
+        assert summary.lower[0, 0] <= true_rate <= summary.upper[0, 0]
         assert upper[-1, 0] < 5 * max_width * lower[-1, 0]
 
 
