@@ -71,8 +71,8 @@ def describe_omitted_stores(blocks: Sequence[Block], totals: StoreTotals) -> lis
 
 def _find_silent_ids(store_ids: Iterable[str], totals: StoreTotals) -> list[str]:
     """Return the stores with the value 0 in at least `MIN_SILENT_CHECKOUT_COUNT` checkouts."""
-    rows = ((store_id, *totals[store_id]) for store_id in store_ids if store_id in totals)
-    return sorted(store_id for store_id, count, value in rows if count >= MIN_SILENT_CHECKOUT_COUNT and not value)
+    rows = ((store_id, totals[store_id]) for store_id in store_ids if store_id in totals)
+    return sorted(store_id for store_id, (count, value) in rows if count >= MIN_SILENT_CHECKOUT_COUNT and not value)
 
 
 def _describe_silent_stores(blocks: Sequence[Block], totals: StoreTotals) -> str:
