@@ -23,6 +23,8 @@ class FakeReplica:
 
     def __init__(self):
         self.request_ids, self.channel, self.is_silent = [], None, False
+        self.is_core_frozen = False
+        """If set, pings get responses, but no grant is sent."""
 
     def accept_link(self):
         self.request_ids, self.channel = [], Channel(tuple[int, typing.Any], self._receive_message)
@@ -38,7 +40,7 @@ class FakeReplica:
             self.request_ids.append(message[0])
 
     def _send_grants(self, channel):
-        if not (self.is_silent or channel.closed.is_set()):
+        if not (self.is_silent or self.is_core_frozen or channel.closed.is_set()):
             channel.send(Grant(WINDOW))
             asyncio.get_running_loop().call_later(0.02, self._send_grants, channel)
 
@@ -123,6 +125,16 @@ def test_open_requests_move_from_a_replica_that_grants_and_does_not_answer():
         await wait_until(lambda: second.request_ids == [0, 1])
         assert not statuses
 
+    run_with_link(check_failover)
+
+
+def test_gateway_leaves_a_replica_that_answers_pings_and_sends_no_grant(monkeypatch):
+    async def check_failover(link, first, second, statuses):
+        first.is_core_frozen = True
+        await wait_until(lambda: second.request_ids == [0, 1])
+        assert not statuses
+
+    monkeypatch.setattr(link_module, "MAX_STALLED_INTERVAL_COUNT", 10_000)  # As for a link without open requests.
     run_with_link(check_failover)
 
 

@@ -108,22 +108,21 @@ class _Connection(Channel):
         self.has_answered.set()
 
     def data_received(self, data: bytes) -> None:
-        self.silent_count = 0
         super().data_received(data)
         if self.has_partial_frame:  # A grant arrives whole.
-            self.stalled_count = 0
+            self.silent_count = self.stalled_count = 0
 
     def _receive_message(self, message: tuple[int, Response] | Grant) -> None:
         if self.closed.is_set():
             return
         if isinstance(message, tuple):
-            if message[0] != _PING_ID:
-                self.stalled_count = 0
+            if message[0] != _PING_ID:  # The replica's worker answers a ping even if its core is frozen.
+                self.silent_count = self.stalled_count = 0
             self._on_response(message[0], self._shared_ranges.restore_range(message[1]))
         elif message.window is None:
             self.end(message.refusal)
         else:
-            self.grant = message
+            self.grant, self.silent_count = message, 0
             self.has_answered.set()
 
 
