@@ -27,6 +27,7 @@ from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
 from tests.coordinator.harness import CATALOGUE, seal_increment
 from tests.coordinator.live import TIMEOUT_S, create_test_deployment
 from tests.gateway.harness import create_gateway_client, request_once, run_gateways
+from tests.waiting import wait_until
 
 PAUSE = msgspec.json.encode(ChangeRequest("pause", UpdateOffers((CATALOGUE.offers[0].offer_id,), is_paused=True)))
 
@@ -65,11 +66,18 @@ class Link:
         return self.read_until(lambda message: isinstance(message, tuple))[1]
 
 
+def connect_if_listening(address):
+    """A replica opens a new gateway_port at its next reload of replica.toml. A ready gateway may use another one."""
+    with contextlib.suppress(ConnectionRefusedError):
+        return socket.create_connection((address.host, address.port), TIMEOUT_S)
+    return None
+
+
 @contextlib.contextmanager
 def open_link(system, *, is_granted=True):
     config = system[1].configs[0]
     context, address = ssl.create_default_context(cafile=config.ca_path), config.replicas[0]
-    plain = socket.create_connection((address.host, address.port), TIMEOUT_S)
+    plain = wait_until(lambda: connect_if_listening(address), lambda: f"{address} refuses connections")
     with context.wrap_socket(plain, server_hostname=address.host) as connection:
         link = Link(connection)
         if is_granted:

@@ -1,0 +1,7 @@
+# A test connected to a gateway_port before the replica listened
+
+- **Found by** a run under load: `test_core_divides_its_queue_between_the_links` raised `ConnectionRefusedError`.
+- **Cause.** Each replica opens a new `gateway_port` at its next reload of replica.toml. The test waited for a gateway, which is ready with any replica, and then connected to the first.
+- **Fix.** `open_link` in `tests/gateway/test_link.py` waits for the listener.
+- **Test.** With the first replica's reload delayed to 15 s, the test raised that error before the fix, and passes with it.
+- **Cost.** None.
