@@ -241,6 +241,8 @@ def test_core_divides_its_queue_between_the_links(tmp_path):
         cluster = stack.enter_context(LocalCluster(deployment.replica_config_paths))
         system = deployment, stack.enter_context(run_gateways(deployment))
         idle_link, *busy_links = (stack.enter_context(open_link(system)) for _ in range(5))
+        # An eighth of the queue is busy only among at least four links, and the real gateway may use another replica.
+        stack.enter_context(open_link(system))
         stack.enter_context(pause_etcd(cluster))
         for link in busy_links:
             link.send_messages(*[download] * (MAX_CORE_QUEUE_LENGTH // 8))
