@@ -38,7 +38,7 @@ class AgentStore:
     def __init__(self, system: System, assignment: AgentAssignment) -> None:
         self._system, self._assignment = system, assignment
         self.processes = {}
-        self._offer_ids = (f"recalled-offer-{index}" for index in itertools.count())
+        self._offer_ids = (f"{chain.RECALLED_OFFER_PREFIX}{index}" for index in itertools.count())
         self._recallable_id: str | None = None
         self._recalled_id: str | None = None
         """Confirmed in the present round."""
@@ -82,10 +82,11 @@ class AgentStore:
         offer = Offer(next(self._offer_ids), outcome_window_s=0)
         if change_offer(self._system, UpsertOffers((offer,)), offer.offer_id, offer.value):
             write_private_file(self._assignment.probe_path, offer.offer_id.encode())
-            self._recallable_id = offer.offer_id
+            self._recallable_id, start_s = offer.offer_id, time.time()
             self.wait_for_terminals(
                 lambda each: each.probed_offer_id == offer.offer_id and each.is_served, RECOVERY_TIMEOUT_S
             )
+            self._system.writer.write(events.OfferAwaited(time.time(), start_s, offer.offer_id))
 
     def recall_offer(self) -> str | None:
         """Return the offer's ID if the coordinator has confirmed."""

@@ -33,6 +33,7 @@ UPLOAD_INTERVAL_REAL_S = 0.1
 """Only the coordinator enforces it: the stores' own interval is 0."""
 SNAPSHOT_INTERVAL_BYTES = 300_000
 OFFER_COUNT = 12
+RECALLED_OFFER_PREFIX = "recalled-offer-"
 CAPPED_OFFER_ID, CAPPED_TERMINAL_OFFER_ID = "capped-offer", "capped-terminal-offer"
 """The agent has its own, because by its real clock it would report 200 times the rate, and take most of a cap."""
 SEGMENT_COUNT = 3

@@ -302,6 +302,13 @@ class AgentKilled(_Event):
     """Written after the exit."""
 
 
+class OfferAwaited(_Event):
+    """No fault was active from `start_s`, when the offer had been added, until `time_s`."""
+
+    start_s: float
+    offer_id: str
+
+
 class RecallAwaited(_Event):
     """No fault was active from `start_s` until `time_s`, after the round in which the offer was recalled."""
 
@@ -355,6 +362,7 @@ Event = (
     | TerminalKilled
     | AgentStarted
     | AgentKilled
+    | OfferAwaited
     | RecallAwaited
     | OutcomesVerified
 )

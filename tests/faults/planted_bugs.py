@@ -27,6 +27,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, pack_values
 from fedbandit.protocol.messages import UploadRequest
 from tests.faults import cap_bugs, gateway_bugs, offer_bugs, terminal_bugs
+from tests.faults.chain import RECALLED_OFFER_PREFIX
 
 
 class RedrawingUploader(Uploader):
@@ -334,7 +335,14 @@ PLANTED_BUGS = {
         substitute_in_terminal=terminal_bugs.skip_refresh_after_decision,
     ),
     "hold-lost-for-ever": PlantedBug(
-        "recall_offer", "check_recall_delay", substitute_in_agent=terminal_bugs.stop_downloads_after_new_offer
+        "recall_offer",
+        "check_recall_delay",
+        substitute_in_agent=lambda: terminal_bugs.stop_downloads_after_offer(RECALLED_OFFER_PREFIX),
+    ),
+    "hold-lost-at-start": PlantedBug(
+        "recall_offer",
+        "check_added_offers_are_served",
+        substitute_in_agent=lambda: terminal_bugs.stop_downloads_after_offer(""),
     ),
     "offer-state-outdated": PlantedBug(
         "recall_within_large_change",

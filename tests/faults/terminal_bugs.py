@@ -40,13 +40,13 @@ def skip_refresh_after_decision() -> None:
     DecisionChannel.request_decisions = lambda self, checkout, _: request_decisions(self, checkout, lambda *_: None)
 
 
-def stop_downloads_after_new_offer() -> None:
-    """Once its catalogue has grown, the agent waits for ever for a reply, as after a hold that was lost."""
+def stop_downloads_after_offer(offer_prefix: str) -> None:
+    """Once its view has such an offer, the agent waits for ever for a reply, as after a hold that was lost."""
     get_next_request_s, handle_result = Engine._get_next_request_s, Engine._handle_result
 
     def is_lost(self) -> bool:
         view = self.store.decider.view
-        return view is not None and len(view.catalogue.offers) > len(self.store.config.catalogue.offers)
+        return view is not None and any(each.offer_id.startswith(offer_prefix) for each in view.catalogue.offers)
 
     Engine._get_next_request_s = lambda self: math.inf if is_lost(self) else get_next_request_s(self)
     Engine._handle_result = lambda self, *arguments: None if is_lost(self) else handle_result(self, *arguments)

@@ -68,6 +68,7 @@ CHECKERS = {
     "Terminals": (
         terminals.check_terminal_versions_never_decrease,
         terminals.check_terminal_outcomes_are_saved,
+        terminals.check_added_offers_are_served,
         terminals.check_recall_delay,
         terminals.check_recalls_stay_obeyed,
     ),

@@ -69,6 +69,21 @@ def _find_unsaved_decision_ids(history: History, results: dict[str, OutcomeResul
     return unsaved_ids
 
 
+def check_added_offers_are_served(history: History) -> Iterator[str]:
+    """Every terminal serves a new offer within 120 s without a fault."""
+    decisions = history.get_events(events.TerminalDecided)
+    names, decisions_by_offer = (
+        {each.terminal_name for each in decisions},
+        group_by(decisions, lambda each: each.decision.offer_id),
+    )
+    for wait in history.get_events(events.OfferAwaited):
+        serving_names = {
+            each.terminal_name for each in decisions_by_offer.get(wait.offer_id, []) if each.start_s <= wait.time_s
+        }
+        for name in sorted(names - serving_names):
+            yield f"{name} did not serve {wait.offer_id} in {wait.time_s - wait.start_s:.1f} s"
+
+
 def check_recall_delay(history: History) -> Iterator[str]:
     """No terminal serves an offer 30 s after its recall's round, or 120 s if that round had a fault of the replicas."""
     decisions = group_by(history.get_events(events.TerminalDecided), lambda each: each.decision.offer_id)
