@@ -84,6 +84,20 @@ def test_rounds_of_a_live_offer_outlast_the_limits_for_90_days(monkeypatch, limi
     assert len(chain.state.quotas.round_details) == len(chain.state.quotas.rounds) <= 2
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="beyond the limits, a round is dropped after 90 days")
+def test_store_that_returns_after_91_days_gets_all_its_grants(monkeypatch):
+    monkeypatch.setattr(transitions, "MAX_RETAINED_ROUND_COUNT", 2)
+    chain = Chain(UNDATED)
+    chain.download_quotas()
+    for number in range(1, 7):
+        chain.upsert_offer(replace(UNDATED, print_cap=900 * number))
+        chain.grant_quotas()
+    chain.advance_time(91 * DAY_S)
+    chain.upsert_offer(replace(UNDATED, print_cap=6_300))
+    chain.grant_quotas()
+    assert min(list_print_quotas(chain)) >= 1_800
+
+
 @pytest.mark.parametrize("is_retired", [False, True])
 def test_rounds_of_an_offer_that_can_return_stay_until_it_is_archived(is_retired):
     chain = Chain()

@@ -1,3 +1,4 @@
+import contextlib
 import csv
 import functools
 import io
@@ -497,6 +498,13 @@ def test_longest_list_of_store_ids_fits_in_a_cell(read_text):
 def test_two_cells_that_may_be_one_amount_are_reported(read_text, caplog, cells, warning_count):
     read_text(f"offer_id,name,value,outcome_window_s\ntea,Tea,{cells}\n")
     assert caplog.text.count(f"line 2: reading {cells!r} as two cells") == len(caplog.messages) == warning_count
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="such a row only gets a warning, and none with three decimals")
+@pytest.mark.parametrize(("cells", "value"), [("1,05", 1.05), ("1,80", 1.8), ("1,250", 1.25)])
+def test_unquoted_decimal_comma_in_a_row_that_lacks_a_cell_is_refused_or_read_as_one_amount(read_text, cells, value):
+    with contextlib.suppress(InputError):
+        assert read_text(f"offer_id,name,value,outcome_window_s\ntea,Tea,{cells}\n")[0].value == value
 
 
 @given(
