@@ -5,6 +5,8 @@ import functools
 import random
 import re
 import socket
+import struct
+import time
 from collections.abc import Callable
 
 from benchmarks.storm.tls import ClientHello, TlsSession
@@ -12,6 +14,9 @@ from fedbandit.client.http.transport import create_tls_context
 from fedbandit.protocol.messages import HEARTBEAT, HEARTBEAT_PREFERENCE, STREAMED_STATUS_BYTES
 
 _IP_BIND_ADDRESS_NO_PORT = 24
+_SO_TIMESTAMP = 29
+_TIMEVAL = struct.Struct("ll")
+_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMEVAL.size)
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 _HEARTBEAT_CHUNKS = re.compile(rb"(?:1\r\n%s\r\n)*" % HEARTBEAT)
 _LAST_CHUNK = b"\r\n0\r\n\r\n"
@@ -36,6 +41,9 @@ class Connection:
         self._loop = asyncio.get_running_loop()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+        self.received_s = 0.0
+        """The Unix time at which the kernel received the last bytes read. It excludes the generator's own queue."""
         self._waiter: asyncio.Future[None] | None = None
         self._has_reader = False
 
@@ -98,9 +106,13 @@ class Connection:
             self._loop.add_reader(self._socket.fileno(), self._finish_wait)
             self._has_reader = True
         await self._wait_for_socket()
-        if received := self._socket.recv(32 * 1024):
-            return self._session.receive_bytes(received)
-        raise ConnectionResetError("the server closed the connection")
+        received, ancillary, _, _ = self._socket.recvmsg(32 * 1024, _ANCILLARY_BYTES)
+        if not received:
+            raise ConnectionResetError("the server closed the connection")
+        # Linux starts to timestamp packets only shortly after the first socket has asked for it.
+        seconds, microseconds = _TIMEVAL.unpack(ancillary[0][2]) if ancillary else (time.time(), 0)
+        self.received_s = seconds + microseconds / 1e6
+        return self._session.receive_bytes(received)
 
     async def _wait_for_socket(self) -> None:
         self._waiter = self._loop.create_future()

@@ -49,6 +49,8 @@ class Link:
         self._kept: _Attempt | None = None
         self.connected_s = self.secured_s = 0.0
         """The Unix times at which the first TCP handshake and the first TLS handshake ended."""
+        self.received_s = 0.0
+        """The Unix time at which the last reply reached its socket, however late the generator read it."""
         self.hedge_count = 0
         self.reply_url = ""
 
@@ -89,7 +91,7 @@ class Link:
                 hedged.record_failure(attempt, time.monotonic())
                 return
             hedged.select_winner(attempt, time.monotonic())
-            self._kept, self.reply_url = attempt, attempt.url
+            self._kept, self.reply_url, self.received_s = attempt, attempt.url, attempt.connection.received_s
             outcome.set_result(reply)
 
         def check_timers() -> None:
