@@ -14,7 +14,7 @@ import uvloop
 
 from benchmarks.large_chain.load import CONTEXT, Load
 from benchmarks.large_chain.operations import PRIVACY, TIMEOUT_S, Operator
-from benchmarks.large_chain.workload import WEEK_S, Workload, get_store_id
+from benchmarks.large_chain.workload import COUNT, POSITIVE, WEEK_S, Workload, add_workload_options, get_store_id
 from benchmarks.rotation import STANDING_OFFER
 from fedbandit.admin.client import AdminClient
 from fedbandit.admin.deployment import DeploymentOptions, create_deployment
@@ -27,7 +27,6 @@ from fedbandit.server.https import raise_file_limit
 from fedbandit.server.local_cluster import LocalCluster
 
 _PUBLIC_COLUMNS = "increment_count", "decision_count"
-POSITIVE, COUNT = click.IntRange(1), click.IntRange(0)
 
 
 def measure_memory_mib(cluster: LocalCluster, aggregator: LocalCluster) -> dict[str, int]:
@@ -54,14 +53,9 @@ def find_maximum(figures: Iterable[dict], kind: str, name: str) -> float | None:
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--stores", "store_count", type=click.IntRange(100), default=120_000)
+@add_workload_options
 @click.option("--connected", "connected_count", type=COUNT, default=4_000, help="Stores that hold downloads.")
 @click.option("--uploads", "uploads_per_week", type=POSITIVE, default=4_000, help="Per week.")
-@click.option("--segments", "segment_count", type=click.IntRange(1, 256), default=64)
-@click.option("--offers", "offer_count", type=click.IntRange(40), default=600, help="Half are new each week.")
-@click.option("--capped", "capped_count", type=COUNT, default=200)
-@click.option("--tagged", "tagged_count", type=COUNT, default=300)
-@click.option("--payload", "payload_length", type=click.IntRange(7, 2_000), default=300, help="In characters.")
 @click.option("--weeks", "week_count", type=POSITIVE, default=6)
 @click.option("--week-duration", "week_duration_s", type=click.FloatRange(1), default=60.0, help="In real seconds.")
 @click.option("--replicas", "replica_count", type=click.Choice([1, 3, 5]), default=3)

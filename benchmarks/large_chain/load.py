@@ -95,7 +95,9 @@ class Load:
 
         async def make_first_contact(index: int, link: Link) -> None:
             if first := first_stores.get(segment := self.workload.get_segment(index)):
-                stores[index].adopt_sections(first)
+                stores[index] = ProtocolStore(
+                    get_store_id(index), self.tokens[index], first.sections.known.catalogue_tag
+                )
             await stores[index].download_view(link)
             first_stores[segment] = stores[index]
 
@@ -103,7 +105,7 @@ class Load:
         holds = []
         for index in itertools.takewhile(lambda each: each < self.connected_count, indexes):
             await stores[index].download_view(link := self._create_link(index // self.generator_count))
-            holds.append(asyncio.create_task(self._hold_downloads(index, copy.copy(stores[index]), link)))
+            holds.append(asyncio.create_task(self._hold_downloads(index, copy.deepcopy(stores[index]), link)))
         self.ready_flags[number] = 1
         await self._upload_daily(stores)
         for task in holds:
@@ -129,7 +131,7 @@ class Load:
         while not self.is_stopped.is_set():
             day_s, start_s = clock.get_time_s() // DAY_S * DAY_S, time.monotonic()
             time_s = align_to_slot(day_s)
-            offers = [x for x in (await asyncio.to_thread(admin.get_catalogue)).offers if x.payload and not x.is_paused]
+            offers = [x for x in (await asyncio.to_thread(admin.get_catalogue)).offers if x.payload]
             panel = indexes[lottery.draw_panel_numbers(keys, get_slot_ids(keys, time_s)) < share].tolist()
             delays_s = iter(
                 np.linspace(
@@ -140,8 +142,7 @@ class Load:
             async def upload_in_turn(index: int, link: Link, day=(time_s, start_s, offers, delays_s)) -> None:
                 time_s, start_s, offers, delays_s = day
                 await asyncio.sleep(start_s + next(delays_s) - time.monotonic())
-                segment, tags = workload.get_segment(index), workload.get_profile(index).tags
-                served = [x for x in offers if x.is_in_segment(segment) and (not x.tags or x.tags[0] in tags)]
+                served = workload.select_served_offers(offers, index)
                 await self._upload_increment(stores[index], link, served, time_s, is_masked=bool(index // 7 % 2))
 
             await self._run_pool(panel, upload_in_turn)

@@ -2,7 +2,10 @@
 
 import functools
 import random
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+
+import click
 
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S, Clock
@@ -14,6 +17,15 @@ TIME_ZONES = "America/New_York", "America/Chicago", "America/Denver", "America/L
 PRINTS_PER_STORE = 20
 """Of each capped offer."""
 _WORDS = [random.Random(index).randbytes(3).hex() for index in range(2_000)]
+POSITIVE, COUNT = click.IntRange(1), click.IntRange(0)
+_OPTIONS = (
+    click.option("--stores", "store_count", type=click.IntRange(100), default=120_000),
+    click.option("--segments", "segment_count", type=click.IntRange(1, 256), default=64),
+    click.option("--offers", "offer_count", type=click.IntRange(40), default=600, help="Half are new each week."),
+    click.option("--capped", "capped_count", type=COUNT, default=200),
+    click.option("--tagged", "tagged_count", type=COUNT, default=300),
+    click.option("--payload", "payload_length", type=click.IntRange(7, 2_000), default=300, help="In characters."),
+)
 
 
 @dataclass(frozen=True)
@@ -35,6 +47,10 @@ class Workload:
         source = random.Random(f"profile {index}")
         tags = TAGS if index == 0 else tuple(sorted(source.sample(TAGS, len(TAGS) // 2)))
         return StoreProfile(source.choice(TIME_ZONES), tags)
+
+    def select_served_offers(self, offers: Iterable[Offer], index: int) -> list[Offer]:
+        segment, tags = self.get_segment(index), self.get_profile(index).tags
+        return [x for x in offers if not x.is_paused and x.is_in_segment(segment) and (not x.tags or x.tags[0] in tags)]
 
     def get_week(self) -> int:
         return int((self.clock.get_time_s() - self.clock.origin_s) // WEEK_S)
@@ -68,6 +84,11 @@ class Workload:
             )
             offers.append(offer)
         return offers
+
+
+def add_workload_options(command: Callable) -> Callable:
+    """Add an option for each field of `Workload` but its clock."""
+    return functools.reduce(lambda decorated, option: option(decorated), reversed(_OPTIONS), command)
 
 
 def get_store_id(index: int) -> str:

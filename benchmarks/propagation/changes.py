@@ -17,9 +17,9 @@ Change = tuple[float, float]
 
 
 def submit_changes(chain: Chain, times_s: Sequence[float]) -> list[Change]:
-    """At each time, pause an offer that is not paused yet."""
+    """At each time, pause an offer of all segments that is not paused yet."""
     client, changes = AdminClient(chain.admin_config), []
-    offer_ids = (offer.offer_id for offer in client.get_catalogue().offers if not offer.is_paused)
+    offer_ids = (offer.offer_id for offer in client.get_catalogue().offers if not (offer.is_paused or offer.segments))
     for time_s in times_s:
         time.sleep(max(0.0, time_s - time.time()))
         submitted_s = time.time()

@@ -1,23 +1,21 @@
 """Stores that only download, on the real client's `DownloadSchedule`, `Failover` and snapshot grid."""
 
 import asyncio
-import contextlib
-import functools
 import random
 import time
-import zlib
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec.structs import replace
+import numpy as np
 
 from benchmarks.storm.chain import Chain
 from benchmarks.storm.connection import encode_request
 from benchmarks.storm.exchanges import build_known_sections
 from benchmarks.storm.generator import Summable, create_failover
 from benchmarks.storm.link import Link
+from benchmarks.storm.sections import StoreSections
 from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.sync.download_schedule import DownloadSchedule
 from fedbandit.client.sync.exchanger import HEARTBEAT_GRACE_REAL_S, HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
@@ -25,9 +23,10 @@ from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
-from fedbandit.protocol.view import KnownSections, View, ViewVersion, compute_tag
+from fedbandit.protocol.view import ViewVersion
 
 INTERVAL_JITTER = 0.3
+SAMPLE_INTERVAL_S = 0.02
 
 
 class StoreRecord(NamedTuple):
@@ -44,6 +43,8 @@ class WatchResult(Summable):
     stores: list[StoreRecord] = field(default_factory=list)
     event_counts: Counter[str] = field(default_factory=Counter)
     cpu_s: float = 0.0
+    loop_samples: list[np.ndarray] = field(default_factory=list)
+    """For each process, rows of a Unix time, its event loop's lag then, and its CPU time, in seconds."""
 
 
 @dataclass(frozen=True)
@@ -61,13 +62,29 @@ class WatchLoad:
 
     async def run_share(self, index: int, share_count: int, start_s: float) -> WatchResult:
         result, random_source = WatchResult(), random.Random(f"{self.store_ids[0]} {index}")
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(start_s + self.duration_s - time.time()), asyncio.TaskGroup() as tasks:
-                for store_id in self.store_ids[index::share_count]:
-                    result.stores.append(record := StoreRecord([], [], []))
-                    first_s = start_s + random_source.uniform(0, self.window_s)
-                    tasks.create_task(self._run_store(store_id, first_s, record, result.event_counts, random_source))
+        store_tasks, samples = [], []
+        async with asyncio.TaskGroup() as tasks:
+            for store_id in self.store_ids[index::share_count]:
+                result.stores.append(record := StoreRecord([], [], []))
+                first_s = start_s + random_source.uniform(0, self.window_s)
+                store = self._run_store(store_id, first_s, record, result.event_counts, random_source)
+                store_tasks.append(tasks.create_task(store))
+            while (due_s := time.time() + SAMPLE_INTERVAL_S) < start_s + self.duration_s:
+                await asyncio.sleep(SAMPLE_INTERVAL_S)
+                samples.append((time.time(), time.time() - due_s, time.process_time()))
+                if not self.report_progress(index, result.event_counts):
+                    break
+            for task in store_tasks:
+                task.cancel()
+        result.loop_samples.append(np.array(samples))
         return result
+
+    def report_progress(self, index: int, event_counts: Counter[str]) -> bool:
+        """The process of share `index` calls it periodically. Return whether that continues."""
+        return True
+
+    def create_sections(self, store_id: str) -> StoreSections:
+        return StoreSections(build_known_sections(self.chain.catalogue_tag))
 
     async def _run_store(
         self, store_id: str, first_s: float, record: StoreRecord, counts: Counter[str], random_source: random.Random
@@ -76,19 +93,16 @@ class WatchLoad:
         link = Link(config.replica_urls, config.ca_certificate, random_source, counts)
         failover = create_failover(config.replica_urls, random_source, self.first_url_share)
         schedule = DownloadSchedule(Clock(), 0.0, can_hold=self.can_hold)
-        known, version, failure_s, next_s = (
-            build_known_sections(self.chain.catalogue_tag),
-            ViewVersion(0, 0),
-            None,
-            first_s,
-        )
+        sections, version, failure_s, next_s = self.create_sections(store_id), ViewVersion(0, 0), None, first_s
+        lacked_catalogue = False
         while True:
             if (delay_s := max(next_s, schedule.next_request_s) - time.time()) > KEEP_ALIVE_REAL_S:
                 link.close()
             await asyncio.sleep(delay_s + 0.001)
+            schedule.start_request()
             sent_s = time.time()
             hold = schedule.build_hold(sent_s) if failure_s is None else None
-            body = encode_message(ViewRequest(store_id, known, hold=hold))
+            body = encode_message(ViewRequest(store_id, sections.build_download_sections(), hold=hold))
             timeout_s = failover.timeout_s + (hold.timeout_s + HOLD_GRACE_REAL_S if hold else 0)
             has_heartbeats = hold is not None and hold.heartbeat_s > 0
             silence_s = hold.heartbeat_s + HEARTBEAT_GRACE_REAL_S + failover.timeout_s if has_heartbeats else None
@@ -110,39 +124,34 @@ class WatchLoad:
             if reply.view.version < version or reply.held_s > now_s - sent_s:
                 raise AssertionError(f"{store_id} got {reply.view.version} after {version}, held {reply.held_s} s")
             view, version = reply.view, reply.view.version
-            known = _record_sections(view, known, record, now_s)
-            if view.patch_part is not None:
-                counts["recall_count"] += 1
+            sections.receive_view(view, is_notice=reply.ledger is None)
+            if view.patch_part is not None or view.offer_state is not None:
                 counts["recall_bytes"] += len(reply_body)
+            if view.patch_part is not None and not view.lacks_catalogue:
+                record.catalogue_arrivals_s.append(now_s)
+                counts["recall_count"] += 1
+            if view.estimates is not None:
+                counts["viewed_store_count"] += not record.model_arrivals_s
+                record.model_arrivals_s.append(now_s)
             if failure_s is not None:
                 record.outages.append((failure_s, now_s))
                 failure_s = None
+            is_continued, lacked_catalogue = view.lacks_catalogue or lacked_catalogue, view.lacks_catalogue
             if hold and not view.has_sections and reply.held_s < hold.timeout_s - 1:
+                sections.postpone_estimates()
                 schedule.record_unchanged_view(hold, sent_s)
-            elif view.lacks_estimates:
+            elif view.lacks_estimates and not is_continued and record.model_arrivals_s:  # A recall fits in one reply.
+                sections.postpone_estimates()
                 schedule.record_recall(now_s)
+            elif view.lacks_catalogue or view.lacks_estimates:
+                (schedule.continue_download if hold else schedule.request_download)()
             else:
                 schedule.record_view(len(body) + len(reply_body), now_s)
                 interval_s = draw_interval_s(self.interval_s, random_source)
                 schedule.schedule_download(sent_s + reply.held_s, interval_s, is_model_early=self.is_model_early)
+                if view.lacks_quotas:
+                    schedule.request_download()
 
 
 def draw_interval_s(interval_s: float, random_source: random.Random) -> float:
     return interval_s * random_source.uniform(1 - INTERVAL_JITTER, 1 + INTERVAL_JITTER)
-
-
-def _record_sections(view: View, known: KnownSections, record: StoreRecord, now_s: float) -> KnownSections:
-    if view.lacks_catalogue:
-        raise AssertionError(f"the recall in {view.version} takes more than one reply")
-    if view.patch_part is not None:
-        record.catalogue_arrivals_s.append(now_s)
-        known = replace(known, catalogue_tag=_read_target_tag(view.patch_part.data))
-    if view.estimates is not None:
-        record.model_arrivals_s.append(now_s)
-        known = replace(known, estimates_tag=compute_tag(view.estimates))
-    return replace(known, witness=known.witness if view.lacks_estimates else view.witness)
-
-
-@functools.cache
-def _read_target_tag(patch: bytes) -> bytes:
-    return decode_message(zlib.decompress(patch), list)[0]

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.storm.connection import encode_request
 from fedbandit.client.budget.sealing import load_mask
@@ -34,6 +35,9 @@ class Exchange:
     digest: bytes
     reserve_request: bytes
     upload_request: bytes
+    token: str
+    known: KnownSections
+    """In `upload_request`."""
 
 
 def build_known_sections(catalogue_tag: bytes) -> KnownSections:
@@ -53,8 +57,18 @@ def plan_increment(config: StoreConfig, start_s: float, random_source: random.Ra
     return policy
 
 
+def encode_upload(increment: Increment, token: str, known: KnownSections) -> bytes:
+    body = encode_message(messages.UploadRequest(increment.store_id, encode_message(increment), known))
+    return encode_request(messages.UPLOAD_PATH, token, body, takes_heartbeats=not increment.envelope)
+
+
 def build_exchange(
-    config: StoreConfig, catalogue_tag: bytes, now_s: float, random_source: random.Random, sequence: int = 1
+    config: StoreConfig,
+    catalogue_tag: bytes,
+    now_s: float,
+    random_source: random.Random,
+    sequence: int = 1,
+    **known_fields: object,
 ) -> Exchange:
     """The store holds the catalogue but not the current estimates, as after an outage."""
     plan = plan_increment(config, now_s - PLAN_DURATION_S, random_source)
@@ -86,15 +100,16 @@ def build_exchange(
     )
     if mask:
         increment = mask(increment)
-    sealed_bytes = encode_message(increment)
-    digest = compute_digest(sealed_bytes)
+    digest = compute_digest(encode_message(increment))
     reserve = messages.ReserveRequest(config.store_id, increment.sequence, digest, increment.cost)
-    upload = messages.UploadRequest(config.store_id, sealed_bytes, build_known_sections(catalogue_tag))
+    known = replace(build_known_sections(catalogue_tag), **known_fields)
     return Exchange(
         increment,
         digest,
         encode_request(messages.RESERVE_PATH, config.token, encode_message(reserve), takes_heartbeats=True),
-        encode_request(messages.UPLOAD_PATH, config.token, encode_message(upload), takes_heartbeats=not mask),
+        encode_upload(increment, config.token, known),
+        config.token,
+        known,
     )
 
 

@@ -17,12 +17,14 @@ from typing import NamedTuple
 
 import uvloop
 
-from benchmarks.storm.exchanges import Exchange
+from benchmarks.storm.exchanges import Exchange, encode_upload
 from benchmarks.storm.link import Link
+from benchmarks.storm.sections import StoreSections
 from fedbandit.client.sync.failover import Failover
 from fedbandit.protocol.codec import decode_message
 from fedbandit.protocol.messages import PENDING_HOLD_S, UploadReply
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
+from fedbandit.protocol.view import View
 from fedbandit.server.https import raise_file_limit
 
 YOUNG_GENERATION_THRESHOLD = 1_000_000
@@ -119,6 +121,7 @@ class _Generator:
         )
         granted_s, hold_s = 0.0, PENDING_HOLD_S if exchange.increment.envelope else 0.0
         first_url, failure_count = failover.replica_url, 0
+        upload, sections = exchange.upload_request, StoreSections(exchange.known)
         while (attempt_s := time.time()) < scheduled_s + DEADLINE_S:
             retry_after_s = 0.0
             try:
@@ -126,7 +129,15 @@ class _Generator:
                     if not granted_s:
                         await self._post(link, failover, exchange.reserve_request)
                         granted_s = attempt_s = time.time()
-                    self._check_replies(exchange, await self._post(link, failover, exchange.upload_request, hold_s))
+                    view = self._check_replies(exchange, sections, await self._post(link, failover, upload, hold_s))
+                    while view.lacks_catalogue or view.lacks_estimates:  # The same request fetches the rest.
+                        sections.receive_view(view)
+                        counts["incomplete_view"] += 1
+                        upload, attempt_s = (
+                            encode_upload(exchange.increment, exchange.token, sections.known),
+                            time.time(),
+                        )
+                        view = self._check_replies(exchange, sections, await self._post(link, failover, upload, hold_s))
                     times_s = scheduled_s, started_s, link.connected_s, link.secured_s, granted_s, time.time()
                     record = ExchangeRecord(*times_s, link.hedge_count, failure_count, first_url, link.reply_url)
                     self.result.records.append(record)
@@ -156,16 +167,18 @@ class _Generator:
             replies.append(body)
         return replies
 
-    def _check_replies(self, exchange: Exchange, bodies: list[bytes]) -> None:
+    def _check_replies(self, exchange: Exchange, sections: StoreSections, bodies: list[bytes]) -> View:
+        """Return the last view."""
         replies = [decode_message(body, UploadReply) for body in bodies]
         for reply in replies:
             if (
                 reply.acknowledgement != replies[0].acknowledgement
                 or reply.view.version < reply.acknowledgement.merged_version
-                or reply.view.estimates is None
+                or not (reply.view.estimates is not None or reply.view.lacks_estimates or sections.known.estimates_tag)
                 or (self._load.checks_digest and reply.acknowledgement.digest != exchange.digest)
             ):
                 raise AssertionError(f"store {exchange.increment.store_id} got a wrong reply: {reply}")
+        return replies[-1].view
 
 
 def _run_process(load, index: int, cpus: Sequence[int], pipe) -> None:
