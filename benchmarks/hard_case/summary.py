@@ -1,5 +1,6 @@
 """The figures of one scenario, from the records of the generators and the monitors."""
 
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -72,10 +73,14 @@ def format_scenario(figures: dict) -> str:
 
 
 def _format_machines(figures: dict) -> str:
-    """The idle share of each group of machines, the busiest core's share of its thread, and the holds' lag."""
-    idle_shares: dict[str, list[float]] = {}
-    for name, machine in figures["machines"].items():
+    """Idle shares by group of machines, cores by role, the busiest core process and disk, and the holds' lag."""
+    machines, idle_shares, cores = figures["machines"], {}, Counter()
+    for name, machine in machines.items():
         idle_shares.setdefault(name.rstrip("-0123456789"), []).append(machine["cpu_shares"]["idle"])
+        cores.update(machine["cores_by_role"])
     idle = " ".join(f"{name} {np.mean(shares):.0%}" for name, shares in idle_shares.items())
-    core = max((each["busiest_process_cores"].get("core", 0.0) for each in figures["machines"].values()), default=0.0)
-    return f"  idle {idle}, core {core:.0%}, holds' lag {figures['hold_generator']['max_lag_s']:.2f}"
+    roles = " ".join(f"{role} {count:.1f}" for role, count in cores.most_common() if count >= 0.05)
+    core = max((each["busiest_process_cores"].get("core", 0.0) for each in machines.values()), default=0.0)
+    disk = max((each["disk_busy_share"] for each in machines.values()), default=0.0)
+    lag_s = figures["hold_generator"]["max_lag_s"]
+    return f"  idle {idle} | {roles} | core {core:.0%} disk {disk:.0%} holds' lag {lag_s:.2f}"
