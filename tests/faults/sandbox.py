@@ -19,6 +19,8 @@ _SET_UP_SCRIPT = "mount -t tmpfs tmpfs /run && ip link set lo up && echo 1 > /pr
 _PROBE_SCRIPT = "ip netns add probe && ip link add type veth && ip rule add ipproto tcp dport 1 blackhole"
 _LISTENING_PORTS = "1-32767"
 _COORDINATOR_SUBNETS = "10.213.0.0/21"
+_QUEUE_BYTES_PER_KBIT_S = 250
+"""A queue of 2 s."""
 
 
 def is_in_sandbox() -> bool:
@@ -97,6 +99,20 @@ class Network:
         """The coordinator's clients are the stores, and the aggregator's are the coordinator's replicas."""
         clients = _COORDINATOR_SUBNETS if self._subnets[0] else self._get_gateway(source)
         return self._add_rule(f"-n {self._get_namespace(source)}", f"to {clients}")
+
+    @contextlib.contextmanager
+    def limit_rate_to_stores(self, source: int, rate_kbit_s: int) -> Iterator[None]:
+        """All connections of `source` to the stores and the operator share the rate. Its peers keep theirs."""
+        prefix = ("tc", "-n", self._get_namespace(source))
+        for command in (
+            "qdisc add dev eth0 root handle 1: htb",
+            f"class add dev eth0 parent 1: classid 1:1 htb rate {rate_kbit_s}kbit quantum 1500",
+            f"qdisc add dev eth0 parent 1:1 bfifo limit {rate_kbit_s * _QUEUE_BYTES_PER_KBIT_S}",
+            f"filter add dev eth0 parent 1: protocol ip u32 match ip dst {self._get_gateway(source)} flowid 1:1",
+        ):
+            run_command(*prefix, *command.split())
+        yield
+        run_command(*prefix, "qdisc", "delete", "dev", "eth0", "root")
 
     @contextlib.contextmanager
     def _add_rule(self, options: str, selector: str) -> Iterator[None]:

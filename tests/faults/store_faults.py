@@ -28,6 +28,8 @@ OFFLINE_S = 6.0
 """Long enough for a store that backs off to send two requests after its first second offline."""
 LONG_OUTAGE_S = 2 * HOUR_S
 """In campaign time."""
+LIMITED_RATES_KBIT_S = (32, 64, 256)
+LIMITED_RATE_DURATION_S = 20.0
 
 define_store_fault = functools.partial(define_fault, STORE_FAULTS)
 define_state_loss = define_store_fault(Requirement.STATE_LOSS, exclusion_group="store state")
@@ -128,6 +130,20 @@ def cut_links_for_hours(system, random_source):
                 pass
             time.sleep(step_s)
         yield _name_stores(stores)
+
+
+@define_store_fault(Requirement.LONG_RUN, Requirement.NAMESPACES, exclusion_group="large recall")
+def limit_bandwidth(system, random_source):
+    """After an outage in which a large change recalled an offer, every server sends to the stores at a low rate."""
+    rate_kbit_s = random_source.choice(LIMITED_RATES_KBIT_S)
+    with contextlib.ExitStack() as limits:
+        with _enable_link_fault(system, LinkFault.DOWN, [store.index for store in system.fleet.stores]):
+            limits.enter_context(contextlib.contextmanager(recall_within_large_change)(system, random_source))
+            for cluster in filter(None, (system.cluster, system.gateways)):
+                for server in cluster.replicas:
+                    limits.enter_context(cluster.network.limit_rate_to_stores(server.index, rate_kbit_s))
+        time.sleep(LIMITED_RATE_DURATION_S)
+        yield f"to {rate_kbit_s} kbit/s"
 
 
 def _replace_state(system, store, source_directory) -> None:

@@ -56,6 +56,15 @@ def test_promises_hold_through_an_outage_of_hours(tmp_path):
     assert (report["violations"], exit_code, report["fault_count"]) == ([], 0, 1)
 
 
+@pytest.mark.slow
+def test_promises_hold_with_limited_bandwidth(tmp_path):
+    options = "--fault=limit_bandwidth --replicas 1 --gateways 1 --duration 1"
+    exit_code, report = run_harness(tmp_path, *options.split())
+    if report["skipped_faults"]:
+        pytest.skip(f"needs {', '.join(report['skipped_faults'])}")
+    assert (report["violations"], exit_code, report["fault_count"]) == ([], 0, 1)
+
+
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 @pytest.mark.slow
 def test_checker_catches_planted_bug(tmp_path, name):
