@@ -16,6 +16,7 @@ from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor import learner_timeout, progress
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.progress import track_progress
+from fedbandit.replication.supervisor.supervisor import INITIAL_STALL_TIMEOUT_S
 from tests.faults.syscalls import inject_into_syscalls
 from tests.replication.cluster import Deployment
 from tests.replication.test_leadership import delay_fsync, needs_strace
@@ -31,6 +32,24 @@ def test_leader_whose_core_hangs_is_replaced(create_cluster):
     cluster.append(followers[0])
     cluster.processes[leader].resume()
     cluster.assert_acknowledged_records()
+
+
+@pytest.mark.slow
+def test_followers_serve_after_a_pause_of_all_replicas_while_the_leader_stays_paused(create_cluster):
+    cluster = create_cluster(3)
+    leader = cluster.wait_for_leader()
+    followers = [name for name in cluster.members if name != leader]
+    processes = {name: [cluster.processes[name], *cluster.get_etcd_processes(name)] for name in cluster.members}
+    time.sleep(2 * progress.POLL_INTERVAL_S)  # An idle log: an earlier write would count as progress after the pause.
+    for name in (*followers, leader):
+        for process in processes[name]:
+            process.suspend()
+    time.sleep(INITIAL_STALL_TIMEOUT_S + 1)  # The fault's duration.
+    for process in (each for name in followers for each in processes[name]):
+        process.resume()
+    cluster.append(followers[0])
+    cluster.assert_acknowledged_records(*followers)
+    assert not any("made no progress" in cluster.read_output(name) for name in followers)
 
 
 @pytest.mark.slow

@@ -10,6 +10,32 @@ from fedbandit.replication.log import LogUnavailableError
 from fedbandit.replication.supervisor.local_member import LocalMember
 
 POLL_INTERVAL_S = 2.0
+TICK_INTERVAL_S = 0.25
+MIN_PAUSE_S = 1.0
+
+
+class StallTimer:
+    """Excludes the time for which this process did not run, as on a suspended machine.
+
+    etcd may have been paused too, and then still names a leader that has failed meanwhile. If both followers stopped
+    for that stall instead of electing another leader, they could not start again without the failed one.
+    """
+
+    def __init__(self, local: LocalMember) -> None:
+        self._local = local
+        self._last_tick_s = time.monotonic()
+
+    async def run(self) -> None:
+        while True:
+            self.measure_stall_s()
+            await asyncio.sleep(TICK_INTERVAL_S)
+
+    def measure_stall_s(self) -> float:
+        local, now_s = self._local, time.monotonic()
+        if (gap_s := now_s - self._last_tick_s) > MIN_PAUSE_S:
+            local.last_progress_s = min(now_s, local.last_progress_s + gap_s)
+        self._last_tick_s = now_s
+        return now_s - local.last_progress_s
 
 
 async def track_progress(local: LocalMember) -> None:

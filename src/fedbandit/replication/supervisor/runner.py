@@ -17,7 +17,7 @@ from fedbandit.replication.supervisor.failure_detector import FailureDetector
 from fedbandit.replication.supervisor.leadership import avoid_slow_leader, transfer_leadership
 from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.peers import Peers
-from fedbandit.replication.supervisor.progress import track_progress
+from fedbandit.replication.supervisor.progress import StallTimer, track_progress
 from fedbandit.replication.supervisor.replicated_log import ReplicatedLog
 from fedbandit.replication.supervisor.shared_writes import SharedWrites
 from fedbandit.replication.supervisor.supervisor import Supervisor
@@ -39,7 +39,8 @@ async def open_supervised_log(
     peers = Peers(local, transport)
     verifier = Verifier(local, peers)
     damage_handler = DamageHandler(local, peers)
-    supervisor = Supervisor(local, peers, verifier)
+    stall_timer = StallTimer(local)
+    supervisor = Supervisor(local, peers, verifier, stall_timer)
     shared_writes = SharedWrites(local, peers)
     server = await transport.listen(supervisor.handle_request, shared_writes.handle_proposal)
     try:
@@ -50,6 +51,7 @@ async def open_supervised_log(
                 FailureDetector(local, peers).run(),
                 avoid_slow_leader(local, peers),
                 track_progress(local),
+                stall_timer.run(),
                 verifier.run_scrubs(),
                 verifier.run_source_scrubs(),
                 damage_handler.repair_member(),

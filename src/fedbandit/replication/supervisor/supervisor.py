@@ -23,7 +23,7 @@ from fedbandit.replication.supervisor.local_member import LocalMember
 from fedbandit.replication.supervisor.membership import admit_member, promote_learner
 from fedbandit.replication.supervisor.messages import Done, Reply, Report, Request
 from fedbandit.replication.supervisor.peers import Peers, ReplyType
-from fedbandit.replication.supervisor.progress import probe_progress
+from fedbandit.replication.supervisor.progress import StallTimer, probe_progress
 from fedbandit.replication.supervisor.verification import Verifier
 
 logger = logging.getLogger(__name__)
@@ -45,10 +45,11 @@ NO_LEADER_REASON = "the local etcd member is starting, or is cut off from a majo
 
 
 class Supervisor:
-    def __init__(self, local: LocalMember, peers: Peers, verifier: Verifier) -> None:
+    def __init__(self, local: LocalMember, peers: Peers, verifier: Verifier, stall_timer: StallTimer) -> None:
         self._local = local
         self._peers = peers
         self._verifier = verifier
+        self._stall_timer = stall_timer
         self._wait_reason = "starting"
         self._membership_lock = asyncio.Lock()
         self._fence = Fence(local, peers, self._membership_lock)
@@ -224,9 +225,9 @@ class Supervisor:
 
     async def _advance_running_member(self, client: EtcdClient, leader_name: str | None) -> str:
         stall_timeout_s = _compute_backoff_s(INITIAL_STALL_TIMEOUT_S, self._stall_count)
-        if time.monotonic() > self._local.last_progress_s + stall_timeout_s:
-            await probe_progress(self._local)  # This process may have been paused, rather than etcd.
-        if time.monotonic() > self._local.last_progress_s + stall_timeout_s:
+        if self._stall_timer.measure_stall_s() > stall_timeout_s:
+            await probe_progress(self._local)  # The last periodic probe can be seconds old.
+        if self._stall_timer.measure_stall_s() > stall_timeout_s:
             self._stall_count += 1
             cause = f"etcd made no progress under a leader for {stall_timeout_s:.0f} s"
             self._local.record_failure(client, cause, is_damage=False)
