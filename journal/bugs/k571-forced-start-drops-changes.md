@@ -4,4 +4,4 @@
 - **Cause.** Histories were compared by their counts, in the restore and in `changes.sqlite`. A replica that knew of its rollback still took changes. Only the restore command read a copy's correction.
 - **Fix.** That replica refuses changes. [Forks are merged](../design/forked-histories.md) by command ID, a copy is deleted only once another includes it, and `status` names what the cluster lacks. A replica whose late copy has a newer correction logs `set_time`, no earlier than the copy's time.
 - **Test.** `tests/coordinator/test_forks.py`, `test_status_names_a_rollback_and_the_changes_that_it_has_lost`, `test_replica_that_knows_of_its_rollback_confirms_no_change`.
-- **Cost.** Even a pause is refused between the detection and the forced start. No store would receive it. The repeated correction appears in the trail under the admin token.
+- **Cost.** That also refused a pause, which [is now deferred](../design/deferred-recalls.md). The repeated correction appears in the trail under the admin token.

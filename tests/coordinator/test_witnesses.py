@@ -13,6 +13,7 @@ from fedbandit.admin.health import probe_replicas
 from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.coordinator.admin.backup_file import decode_backup
 from fedbandit.coordinator.admin.schema import BACKUP_PATH
+from fedbandit.coordinator.operator_changes.change_api import build_change_reply
 from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.coordinator.serving.witnesses import (
     build_witness,
@@ -21,7 +22,7 @@ from fedbandit.coordinator.serving.witnesses import (
     load_witness_key,
     sign_witness,
 )
-from fedbandit.coordinator.state.commands import ReportRollback
+from fedbandit.coordinator.state.commands import ApplyChange, ReportRollback
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import InputError
@@ -120,8 +121,12 @@ def test_replica_that_knows_of_its_rollback_confirms_no_change():
     coordinator = InMemoryCoordinator()
     coordinator.apply(ReportRollback(1, "a store has seen change 9"))
     with pytest.raises(InputError, match=r"nothing was changed.*force-start"):
-        submit_change(coordinator, UpdateOffers(("tea",), is_paused=True))
+        submit_change(coordinator, UpdateOffers(("tea",), value=2.0))
+    command = ApplyChange("pause", coordinator.state.admin_token_hash, UpdateOffers(("coffee",), is_paused=True), True)
+    submit_change(coordinator, command.change, command_id=command.command_id)
+    assert build_change_reply(coordinator.state, command).is_deferred
     coordinator.restore_backup(coordinator.create_backup())
+    assert not build_change_reply(coordinator.state, command).is_deferred
     assert submit_change(coordinator, UpdateOffers(("tea",), is_paused=True)).updated_count == 1
 
 

@@ -40,6 +40,7 @@ CHANGES_SCHEMA = Schema(
         "authors (command_id TEXT PRIMARY KEY, user)",
         "forked_settings (content)",
         "cluster (replica_count)",
+        "deferrals (command_id TEXT PRIMARY KEY)",
     ),
 )
 

@@ -130,6 +130,12 @@ def _confirm_change(connection: sqlite3.Connection, command_id: str, receipt: Ch
         statement = "UPDATE changes SET epoch = ?, change_count = ?, time_ms = ? WHERE command_id = ?"
         connection.execute(statement, [receipt.epoch, receipt.number - 1, receipt.time_ms, command_id])
     _write_checksum(connection, command_id)
+    connection.execute("DELETE FROM deferrals WHERE command_id = ?", [command_id])
+
+
+def _remove_change(connection: sqlite3.Connection, command_id: str) -> None:
+    for table in ("changes", "checksums", "authors", "deferrals"):
+        connection.execute(f"DELETE FROM {table} WHERE command_id = ?", [command_id])
 
 
 class ChangeRecords(_RecordFile):
@@ -137,23 +143,42 @@ class ChangeRecords(_RecordFile):
 
     schema = CHANGES_SCHEMA
 
-    def add_change(self, command_id: str, position: ChangePosition, change: Change, user: str | None = None) -> None:
+    def add_change(
+        self,
+        command_id: str,
+        position: ChangePosition,
+        change: Change,
+        user: str | None = None,
+        *,
+        is_deferred: bool = False,
+    ) -> None:
         """Record a change that is about to be requested, with the earliest position that it can get."""
         row = (position.epoch, position.number - 1, msgspec.json.encode(change), command_id)
         with self._open_transaction() as connection:
             connection.execute("INSERT INTO changes VALUES (?, ?, ?, ?, NULL, 0)", row)
             if user is not None:
                 connection.execute("INSERT INTO authors VALUES (?, ?)", [command_id, user])
+            if is_deferred:
+                connection.execute("INSERT INTO deferrals VALUES (?)", [command_id])
             _write_checksum(connection, command_id)
 
     def confirm_change(self, command_id: str, receipt: ChangeReceipt | None) -> None:
+        """It replaces the deferred records of the same change."""
+        query = """SELECT command_id FROM deferrals CROSS JOIN changes USING (command_id)
+            WHERE change = (SELECT change FROM changes WHERE command_id = ?)"""
         with self._open_transaction() as connection:
             _confirm_change(connection, command_id, receipt)
+            for (deferred_id,) in connection.execute(query, [command_id]).fetchall():
+                _remove_change(connection, deferred_id)
 
     def remove_change(self, command_id: str) -> None:
         with self._open_transaction() as connection:
-            for table in ("changes", "checksums", "authors"):
-                connection.execute(f"DELETE FROM {table} WHERE command_id = ?", [command_id])
+            _remove_change(connection, command_id)
+
+    def list_deferred_changes(self) -> list[Change]:
+        with self._open_transaction() as connection:
+            rows = connection.execute("SELECT change FROM deferrals CROSS JOIN changes USING (command_id)")
+            return [msgspec.json.decode(encoded, type=Change) for (encoded,) in rows]
 
     def list_changes(self, warnings: list[str] | None = None) -> list[ChangeRecord]:
         """Omit the records that fail their checksums, and describe them in `warnings`."""
@@ -161,6 +186,7 @@ class ChangeRecords(_RecordFile):
             connection.execute("BEGIN")
             checksums, users = (dict(connection.execute(f"SELECT * FROM {each}")) for each in ("checksums", "authors"))
             rows = connection.execute("SELECT * FROM changes ORDER BY rowid").fetchall()
+            deferred_ids = {command_id for (command_id,) in connection.execute("SELECT * FROM deferrals")}
             lost_ids = checksums.keys() - {row[3] for row in rows}
             records, problems = [], [f"the record of command {each!r} is missing" for each in sorted(lost_ids)]
             for row in rows:
@@ -177,6 +203,7 @@ class ChangeRecords(_RecordFile):
                         bool(is_confirmed),
                         change,
                         users.get(command_id),
+                        command_id in deferred_ids,
                     )
                 )
         if warnings is not None:
@@ -220,7 +247,7 @@ class ChangeRecords(_RecordFile):
                 if command_id in settings.change_receipts:
                     _confirm_change(connection, command_id, settings.change_receipts[command_id])
 
-    def list_settings(self, cluster_id: str, warnings: list[str] | None = None) -> list[Settings]:
+    def list_settings(self, cluster_id: str | None, warnings: list[str] | None = None) -> list[Settings]:
         """Omit the copies that fail their checksums, and describe them in `warnings`."""
         copies = []
         with self._open_transaction() as connection:
@@ -239,6 +266,14 @@ class ChangeRecords(_RecordFile):
             ORDER BY 1 DESC, 2 DESC LIMIT 1"""
         with self._open_transaction() as connection:
             return ChangePosition(*connection.execute(query).fetchone() or (0, 0))
+
+    def list_later_changes(self, position: ChangePosition) -> list[AuditEntry]:
+        """Return the changes after `position` that any copy has, oldest first."""
+        with self._open_transaction() as connection:
+            rows = connection.execute(_COPIES_QUERY).fetchall()
+        copies = (decode_settings(content, None, str(self.path), skips_stores=True) for _, _, content in rows)
+        entries = {each.command_id: each for copy in copies for each in copy.audit_trail if each.key > position}
+        return sorted((each for each in entries.values() if each.command_id), key=lambda entry: entry.time_ms)
 
     def list_lost_changes(self, epoch: int) -> list[AuditEntry]:
         """Return the changes that another copy has, and that of `epoch` lacks, oldest first."""

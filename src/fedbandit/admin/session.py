@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fedbandit.admin.change_parts import split_change
 from fedbandit.admin.client import AdminClient
+from fedbandit.admin.deferred_recalls import defer_recall, is_refused_by_rollback
 from fedbandit.admin.enrolment import ADMIN_FILE_NAME, STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.admin.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.admin.schema import ChainStatus
@@ -67,8 +68,13 @@ class AdminSession:
         return reply
 
     def apply_change(self, change: Change) -> ChangeSummary:
-        """Apply a change that does not depend on what the command has read."""
-        return self._run_attempts(lambda: (self.client.get_position(), change))
+        """Apply a change that does not depend on what the command has read. May raise `RecallDeferredError`."""
+        try:
+            return self._run_attempts(lambda: (self.client.get_position(), change))
+        except RefusedError as error:
+            if self.is_recording and is_refused_by_rollback(self.client, self.changes, change, error.refusal):
+                defer_recall(self.changes, change, self.client.config.user)
+            raise
 
     def run_transaction(self, plan_change: Callable[[ChainStatus], Change | None]) -> ChangeSummary:
         """Apply the result of `plan_change`, unless it is None. `plan_change` runs again after a conflict.
@@ -115,6 +121,8 @@ class AdminSession:
         command_id = secrets.token_hex(16)
         if not self.is_recording:
             reply = self.client.submit_command(command_id, change, base_position, is_retry, self.is_confirmed)
+            if reply.is_deferred:
+                defer_recall(None, change, self.client.config.user)
             if not reply.is_mirrored:
                 logger.warning("the change is in effect, but a restore can lose it: most settings.backup lack it")
             return reply
@@ -125,6 +133,9 @@ class AdminSession:
         except RefusedError:
             self.changes.remove_change(command_id)
             raise
+        if reply.is_deferred:
+            self.changes.remove_change(command_id)
+            defer_recall(self.changes, change, self.client.config.user)
         self.changes.confirm_change(command_id, reply.receipt)
         if not reply.is_mirrored:
             logger.warning(

@@ -8,7 +8,7 @@ from typing import Any, cast
 import click
 
 from fedbandit.cli import commands
-from fedbandit.protocol.errors import FedbanditError
+from fedbandit.protocol.errors import FedbanditError, RecallDeferredError
 from fedbandit.protocol.version import VERSION
 
 
@@ -30,6 +30,8 @@ class LazyGroup(click.Group):
             return super().invoke(ctx)
         except BrokenPipeError:
             raise  # click exits quietly when the reader of standard output has closed it.
+        except RecallDeferredError as error:
+            return click.echo(str(error))
         except (FedbanditError, OSError) as error:
             raise click.ClickException(str(error)) from error
 

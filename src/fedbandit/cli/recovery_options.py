@@ -89,6 +89,8 @@ def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str |
         click.echo(
             f"Skipped the recorded change {msgspec.json.encode(record.change).decode()[:200]}: {reason}", err=True
         )
+    for record in report.deferred:
+        click.echo(f"Applied the deferred recall {msgspec.json.encode(record.change).decode()[:200]}.")
     if report.forks:
         epoch, number = min(report.forks)
         click.echo(

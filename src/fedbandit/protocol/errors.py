@@ -19,3 +19,7 @@ class ProtocolError(FedbanditError):
 
 class StorageError(FedbanditError):
     """Stored state cannot be read or written, is damaged, or has an unsupported format version."""
+
+
+class RecallDeferredError(FedbanditError):
+    """An operator's recall is durable and need not be repeated, but must not be reported as being in effect."""

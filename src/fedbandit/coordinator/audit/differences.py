@@ -46,6 +46,9 @@ class Difference(msgspec.Struct, frozen=True, gc=False):
     new: dict[str, Any] | None
 
 
+decode_difference = msgspec.json.Decoder(Difference).decode
+
+
 class Origin(NamedTuple):
     position: ChangePosition
     command_id: str

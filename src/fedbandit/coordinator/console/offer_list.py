@@ -21,6 +21,7 @@ from fedbandit.coordinator.operator_changes.changes import Change, ChangePositio
 from fedbandit.coordinator.reporting.dispatch import register_report
 from fedbandit.coordinator.reporting.messages import ReportContext
 from fedbandit.coordinator.service import Coordinator
+from fedbandit.coordinator.serving.witnesses import describe_rollback
 from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.errors import InputError, ProtocolError
 from fedbandit.protocol.limits import MAX_NAME_LENGTH
@@ -67,6 +68,7 @@ async def get_offers(context: ReportContext, request: HttpRequest) -> Response:
         state_names=get_args(OfferState),
         entry=shown_entry,
         later_entries=later_entries,
+        is_rolled_back=describe_rollback(state) is not None,
         warnings=decode_warnings(request, query.applied, query.warnings) + mirror_warnings,
         difference_count=entry and entry.difference_count,
         delivery=delivery,

@@ -35,7 +35,7 @@ def check_author(state: CoordinatorState, command: ApplyChange) -> None:
 
 def check_new_command(state: CoordinatorState, command: ApplyChange) -> None:
     check_author(state, command)
-    if rollback := describe_rollback(state):
+    if (rollback := describe_rollback(state)) and not changes.is_recall(command.change):
         raise InputError(f"nothing was changed, because no store would receive it: {rollback}")
     if has_conflict(state, command):
         raise RefusedError(_CONFLICT)
@@ -93,7 +93,8 @@ def build_change_reply(state: CoordinatorState, command: ApplyChange) -> changes
         raise InputError(
             f"command_id {command.command_id!r} was used before the upgrade, so this change is not applied"
         )
-    return changes.ChangeReply(**msgspec.structs.asdict(outcome), receipt=receipt)
+    is_deferred = describe_rollback(state) is not None and changes.is_recall(command.change)
+    return changes.ChangeReply(**msgspec.structs.asdict(outcome), receipt=receipt, is_deferred=is_deferred)
 
 
 def _is_in_effect(state: CoordinatorState, change: changes.Change) -> bool:

@@ -317,3 +317,5 @@ class ChangeReply(ChangeSummary, frozen=True):
     """Whether a majority's settings.backup has the change, so that a restore keeps it. It is in effect either way."""
     consequences: list[Consequence] = []
     """Empty in the reply to a repeated request."""
+    is_deferred: bool = False
+    """The log was rolled back, so this is no confirmation. A forced start or a restore puts the change in effect."""

@@ -18,6 +18,7 @@ from fedbandit.coordinator.operator_changes.changes import Change, Consequence
 from fedbandit.coordinator.operator_changes.offer_consequences import list_offer_consequences
 from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.operator_changes.store_consequences import list_store_consequences
+from fedbandit.coordinator.restore.deferred_recalls import list_rollback_consequences
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.errors import InputError
@@ -33,6 +34,7 @@ _CHECKS: list[ConsequenceCheck] = [
     list_holdout_consequences,
     list_cap_consequences,
     list_address_consequences,
+    list_rollback_consequences,
 ]
 _CATALOGUE_CHANGES = (changes.UpsertOffers, changes.UpdateOffers, changes.RetireOffers, changes.SetCampaign)
 

@@ -15,6 +15,8 @@ class ChangeRecord(NamedTuple):
     change: Change
     user: str | None = None
     """None for the admin token."""
+    is_deferred: bool = False
+    """A recall that no cluster has confirmed, and that the next epoch must apply. See `deferred_recalls`."""
 
     @property
     def has_receipt(self) -> bool:

@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from fedbandit.coordinator.audit.differences import Difference, split_lines
+from fedbandit.coordinator.audit.differences import Difference, decode_difference, split_lines
 from fedbandit.coordinator.audit.id_lists import unpack_ids
 from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail
 from fedbandit.coordinator.operator_changes.operator_commands import RETAINED_OUTCOME_COUNT
@@ -41,7 +41,6 @@ _GROUPS_BY_SETTING = {
     "store_urls": "store_urls",
 }
 _ROTATION_ACTIONS = ("rotate_store_tokens", "revoke_previous_tokens")
-_decode_difference = msgspec.json.Decoder(Difference).decode
 
 
 def find_fork(trail: AuditTrail, other: AuditTrail) -> tuple[int, int] | None:
@@ -68,9 +67,9 @@ def compute_write_times(entries: Iterable[AuditEntry]) -> dict[Field, int]:
     times_ms: dict[Field, int] = {}
     for entry in sorted(entries, key=lambda entry: entry.time_ms):
         lines, unlisted_line = split_lines(entry)
-        differences = list(map(_decode_difference, lines))
+        differences = list(map(decode_difference, lines))
         fields = [field for difference in differences for field in _list_written_fields(entry.action, difference)]
-        if unlisted_line and (unlisted := _decode_difference(unlisted_line).new):
+        if unlisted_line and (unlisted := decode_difference(unlisted_line).new):
             groups = unlisted["groups"] or {group for group, key in fields if key != CHAIN_ID}
             fields += [(group, key) for key in unpack_ids(unlisted["ids"]) for group in groups]
         elif len(differences) < entry.difference_count:

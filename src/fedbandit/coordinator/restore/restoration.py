@@ -4,6 +4,7 @@ Invariants:
 - The epoch is higher than every epoch that any of them names.
 - A recorded change is repeated only if the cluster confirmed it and no copy includes it, and then at its logged time.
 - A confirmed change of a forked history is merged, or reported as skipped.
+- A deferred recall follows all other changes, in the first epoch that starts with its record.
 """
 
 import secrets
@@ -19,6 +20,7 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply_change, record_outcome, write_plan
 from fedbandit.coordinator.restore.change_record import ChangeRecord
+from fedbandit.coordinator.restore.deferred_recalls import convert_overridden_recalls
 from fedbandit.coordinator.restore.epochs import capture_settings, merge_settings
 from fedbandit.coordinator.restore.forks import compute_write_times, find_fork, list_overridden_entries, merge_fork
 from fedbandit.coordinator.restore.late_settings import list_writes, record_writes
@@ -56,6 +58,8 @@ class RestoreReport:
     """See `list_overridden_entries`. Only those that this restore has brought together."""
     skipped: list[tuple[ChangeRecord, str]] = field(default_factory=list)
     """Each with the reason."""
+    deferred: list[ChangeRecord] = field(default_factory=list)
+    """The deferred recalls that this restore has applied."""
     revoked_store_ids: list[str] = field(default_factory=list)
     """The stores that may have uploaded after the source was written, and that have no token for a resend."""
 
@@ -83,7 +87,7 @@ def restore_state(
     last_change, change_counts = max(recovery.change_counts.items()), recovery.change_counts
     state.change_count, state.stripe_positions = last_change[1], {}  # No command was planned in this epoch yet.
     report.recovered_change_count = max(0, state.change_count - source_change_count)
-    records = _select_applied_records(sources, last_change)
+    records = [each for each in _select_applied_records(sources, last_change) if not each.is_deferred]
     records, forked_records = _separate_forked_records(state.audit_trail, records, forked_copies)
     for record in sorted(records, key=lambda record: record.position):
         if record.command_id in state.change_outcomes:
@@ -100,9 +104,9 @@ def restore_state(
     unmerged_ids = {entry.command_id for entry in state.audit_trail}
     _merge_forks(state, recovery, forked_copies, forked_records, report)
     merged_ids = {entry.command_id for entry in state.audit_trail} - unmerged_ids
-    if overridden := list_overridden_entries(state.audit_trail, merged_ids):
-        known_ids = {entry.command_id for trail in trails for entry in list_overridden_entries(trail)}
-        report.overridden = [entry for entry in overridden if entry.command_id not in known_ids]
+    overridden = _list_newly_overridden(state.audit_trail, trails, merged_ids)
+    _apply_deferred(state, recovery, [*convert_overridden_recalls(overridden), *sources.records], report)
+    report.overridden = _list_newly_overridden(state.audit_trail, trails, merged_ids) if report.deferred else overridden
     if admin_token_hash is not None:
         state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
     _record_restore(state, source_fields, unix_time_s, has_new_admin_token=admin_token_hash is not None)
@@ -112,6 +116,29 @@ def restore_state(
         if account.token_hash is None and (account.missing_count or account.store_id not in revoked_ids)
     ]
     return report
+
+
+def _list_newly_overridden(
+    trail: AuditTrail, source_trails: Iterable[AuditTrail], merged_ids: Container[str]
+) -> list[AuditEntry]:
+    if not (overridden := list_overridden_entries(trail, merged_ids)):
+        return []
+    known_ids = {entry.command_id for each in source_trails for entry in list_overridden_entries(each)}
+    return [entry for entry in overridden if entry.command_id not in known_ids]
+
+
+def _apply_deferred(
+    state: CoordinatorState, recovery: Recovery, records: Iterable[ChangeRecord], report: RestoreReport
+) -> None:
+    """Each gets the latest time of any change, so that it also wins over a history that is merged later."""
+    known_ids = {entry.command_id for entry in state.audit_trail}
+    time_ms = max([state.time_ms, *(entry.time_ms for entry in state.audit_trail)])
+    for record in records:
+        if record.is_deferred and record.command_id not in known_ids:
+            position, skipped_count = (state.version.epoch, state.change_count + 1), len(report.skipped)
+            _apply_record(state, recovery, record, changes.ChangePosition(*position), time_ms, report)
+            if len(report.skipped) == skipped_count:
+                report.deferred.append(record)
 
 
 def _separate_forked_records(

@@ -16,6 +16,9 @@ from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.protocol.view import SIGNATURE_BYTES, ViewVersion, Witness
 from fedbandit.server.config import ReplicaConfig, read_shared_keys
 
+ROLLBACK_TEXT = "data_directory is an old copy"
+"""The command line looks for it in a replica's status and readiness probe."""
+
 _pack_counts = struct.Struct("<4Q").pack
 _KEY_BYTES = 32
 _HALF_BYTES = SIGNATURE_BYTES // 2
@@ -80,7 +83,7 @@ def describe_rollback(state: CoordinatorState) -> str | None:
     if state.rollback is None or state.rollback.epoch != state.version.epoch:
         return None
     return (
-        f"data_directory is an old copy: {state.rollback.evidence}; force a start (`fedbandit replicas force-start`) "
+        f"{ROLLBACK_TEXT}: {state.rollback.evidence}; force a start (`fedbandit replicas force-start`) "
         "or restore a backup, so that the stores resend their increments"
     )
 
