@@ -10,12 +10,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from fedbandit.coordinator.caps.planning import plan_grants
+from fedbandit.coordinator.caps.records import ClaimGeneration, ClaimQuotas
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.serving import block_server, store_api
-from fedbandit.coordinator.serving.block_link import build_block, encode_replies, fits_block
+from fedbandit.coordinator.serving.block_link import build_block, encode_replies, fits_block, retain_parts
 from fedbandit.coordinator.serving.block_messages import ReplyBlock, RequestBlock
 from fedbandit.coordinator.serving.block_server import BlockRound
 from fedbandit.coordinator.serving.held_downloads import issue_ticket
+from fedbandit.coordinator.serving.part_cache import PartCache
 from fedbandit.coordinator.serving.witnesses import build_witness, find_rollback
 from fedbandit.coordinator.state import account_table, evidence
 from fedbandit.coordinator.state.accounts import Account
@@ -26,6 +29,7 @@ from fedbandit.coordinator.state.commands import (
     Merge,
     MergeBlock,
     PublishEstimates,
+    ReportMirroredChange,
     Reserve,
     ReserveBlock,
     SegmentEstimates,
@@ -40,9 +44,9 @@ from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.increment import Increment, compute_digest, pack_values
 from fedbandit.protocol.own_budget import OwnBudget
-from fedbandit.protocol.quotas import QuotaCursor
+from fedbandit.protocol.quotas import QuotaCursor, ReportedHolder
 from fedbandit.protocol.store_profile import StoreProfile, compute_profile_tag
-from fedbandit.protocol.view import KnownSections, ViewVersion
+from fedbandit.protocol.view import KnownSections, PatchPart, ViewVersion
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import ADMIN_HASH, CATALOGUE, InMemoryCoordinator, seal_increment
 
@@ -73,7 +77,7 @@ class Replicas:
         self.coordinator.apply_change(changes.UpsertStores(tuple(enrolments)))
         self.reference = CoordinatorMachine(decode_state(self.coordinator.create_backup()))
         self.contacts, self.expected_contacts = ContactRecorder(), ContactRecorder()
-        self.models, self.counts = {}, Counter()
+        self.models, self.part_cache, self.counts = {}, PartCache(), Counter()
 
     @property
     def state(self):
@@ -93,6 +97,11 @@ class Replicas:
         tick = replace(tick, contacts=self.expected_contacts.take_block())
         self.reference.apply_commands(self.state.version.position, [tick])
 
+    def grant_quotas(self):
+        while commands := list(filter(None, plan_grants(self.reference.state))):
+            self.apply(*commands)
+        self.apply(ReportMirroredChange("replica", self.state.change_position, self.state.quotas.round_count))
+
     def restore_backup(self):
         self.assert_equal_states()
         self.coordinator.restore_backup(self.coordinator.create_backup())
@@ -104,12 +113,19 @@ class Replicas:
 
     def run_round(self, request_lists, interleave=lambda: None):
         """`interleave` runs between the proposal and its application. Return the declined requests."""
-        blocks = [transmit(build_block(requests, self.models), RequestBlock) for requests in request_lists]
+        parts = self.part_cache.select_parts(x.known for each in request_lists for x in each if x.known)
+        blocks = [transmit(build_block(requests, self.models, parts), RequestBlock) for requests in request_lists]
         block_round = BlockRound(self.state, blocks)
         commands = list(block_round.build_commands(self.state))
         requests = [request for each in request_lists for request in each]
+        claims = [each for each in commands if isinstance(each, ClaimQuotas)]
+        commands = commands[len(claims) :]
+        singles = [store_api.add_generation(self.reference.state, each) for each in requests]
+        assert all(claim in [each.command for each in singles if self._is_write(each)] for claim in claims)
         proposals = [self._list_proposals(command, requests) for command in commands]
         interleave()
+        self.apply(*claims)
+        self.counts.update(map(type, claims))
         for command, proposed in zip(commands, proposals, strict=True):
             before = self.state.accounts.copy()
             self.coordinator.apply(command)
@@ -125,7 +141,10 @@ class Replicas:
             reply = transmit(sent, ReplyBlock)
             assert all(known_models.get(name) != model for name, model in reply.new_models.items())
             self.models = self.models | reply.new_models
-            responses = list(encode_replies(requests, reply, known_models | reply.new_models))
+            responses = list(encode_replies(requests, reply, known_models | reply.new_models, parts))
+            retain_parts(requests, reply, self.part_cache)
+            self.counts.update(grant=len(reply.grant_indexes), profile=len(reply.profiles))
+            self.counts["cached part"] += sum(bool(x.part_key and not x.view.patch_part) for x in reply.views.values())
             assert answered_count == sum(each is not None and each.status == 200 for each in responses)
             for request, response in zip(requests, responses, strict=True):
                 if response is None:
@@ -143,13 +162,14 @@ class Replicas:
         }[type(block)]
         state, commands = self.reference.state, {}
         for request in requests:
-            is_write = (
-                type(request.command) is command_type and type(store_api.check_request(state, request)) is Account
-            )
-            if is_write and not self._find_rollback(request):
+            if type(request.command) is command_type and self._is_write(request):
                 index = state.accounts[request.store_id].index.to_bytes(INDEX_BYTES, "little")
                 commands[index + pack(request.command)[INDEX_BYTES:]] = request.command
         return [commands[record.tobytes()] for record in record_format.view_records(block.records)]
+
+    def _is_write(self, request):
+        is_write = type(store_api.check_request(self.reference.state, request)) is Account
+        return is_write and not self._find_rollback(request)
 
     def _find_rollback(self, request):
         known, state = request.known or KnownSections(), self.reference.state
@@ -158,7 +178,8 @@ class Replicas:
 
     def _answer_request(self, request):
         state = self.reference.state
-        account = state.accounts[request.store_id]
+        account, request = state.accounts[request.store_id], store_api.add_generation(state, request)
+        assert type(store_api.check_request(state, request)) is not Account
         assert not self._find_rollback(request)
         assert account.previous_token_hash is None  # The service must log the first use of a new token.
         if update := store_api.build_contact_update(state, account, request, is_served=True):
@@ -176,6 +197,7 @@ class RandomHistory:
         self.tokens["unknown"] = self.tokens["a"]
         self.increments = {store_id: [] for store_id in self.tokens}
         self.known_tags = [b""]
+        self.holders = {store_id: ReportedHolder(source.randbytes(8)) for store_id in self.tokens}
 
     def draw(self, common, *rare):
         return common if self.source.random() < 0.93 else self.source.choice(rare)
@@ -192,8 +214,26 @@ class RandomHistory:
                 self.replicas.advance_time(self.source.choice([0, 600, 600, 4_000]))
             if self.source.random() < 0.2:
                 self.change_state()
+            if self.source.random() < 0.1:
+                self.add_capped_offer()
         self.replicas.advance_time(1)
         self.replicas.assert_equal_states()
+
+    def add_capped_offer(self):
+        source = self.source
+        limit = source.choice([{}, {"segments": ("rural",)}, {"store_ids": (source.choice(STORE_IDS),)}])
+        caps = source.choice([{"print_cap": 9_000}, {"redemption_cap": 3}, {"print_cap": 700, "redemption_cap": 9}])
+        self.replicas.apply_change(changes.UpsertOffers((Offer(f"capped-{source.random()}", **limit, **caps),)))
+        self.replicas.grant_quotas()
+
+    def draw_holder(self, store_id):
+        source, holder = self.source, self.holders[store_id]
+        self.holders[store_id] = holder = self.draw(
+            replace(holder, generation=holder.generation + (source.random() < 0.2)),
+            ReportedHolder(source.randbytes(8)),
+            replace(holder, rate_class=source.randrange(20)),
+        )
+        return self.draw(holder, replace(holder, generation=1), replace(holder, holder_id=bytes(8)))
 
     def change_state(self):
         source, replicas, store_id = self.source, self.replicas, self.source.choice(STORE_IDS)
@@ -290,6 +330,7 @@ class RandomHistory:
             account = account and replace(account, merged_count=account.merged_count + self.draw(0, 2))
             return source.choice([None, build_witness(later, account, WITNESS_KEY)])
 
+        round_count = source.randint(0, state.quotas.released_count)
         return KnownSections(
             self.draw(self.known_tags[-1], *self.known_tags),
             source.choice([b"", state.segments[account.segment].estimates.tag]),
@@ -299,7 +340,7 @@ class RandomHistory:
             time_correction_number=self.draw(0, 1, None),
             witness=create_witness(account),
             notice_witness=create_witness(None),
-            quota_cursor=source.choice([None, QuotaCursor(0, 0), QuotaCursor(state.version.epoch, 0)]),
+            quota_cursor=source.choice([None, QuotaCursor(0, 0), *[QuotaCursor(state.version.epoch, round_count)] * 2]),
             urls_tag=source.choice([None, b"", b"other"]),
             profile_tag=self.draw(compute_profile_tag(account.profile), None, b"", b"\0", b"other"),
         )
@@ -308,7 +349,10 @@ class RandomHistory:
         source = self.source
         hold = source.choice([None, *[messages.Hold(source.choice([0, 5, 60]), source.choice([0, 5, 90]))] * 3])
         reports = source.choice([None, "0.3.0"]), hold, source.random() < 0.5, source.choice([None, OwnBudget(5, None)])
-        body = encode_message(messages.ViewRequest(store_id, self.create_known(account), *reports))
+        known = self.create_known(account)
+        if known.quota_cursor is not None and source.random() < 0.7:
+            known = replace(known, quota_holder=self.draw_holder(store_id))
+        body = encode_message(messages.ViewRequest(store_id, known, *reports))
         request = store_api.parse_view_request(token_hash, body)
         return replace(request, held_s=source.choice([0.0, 5.0, 10.0]), has_waited=source.random() < 0.2)
 
@@ -328,9 +372,10 @@ def test_blocks_give_the_state_and_replies_of_single_requests(seed):
 
 
 def test_random_histories_reach_every_kind_of_record_and_reply():
-    histories = [run_history(seed, 40) for seed in range(10)]
+    histories = [run_history(seed, 40) for seed in range(20)]
     counts = sum((replicas.counts for replicas in histories), Counter())
     kinds = ReserveBlock, MergeBlock, (Reserve, 200), (Merge, 200), (type(None), 200), (type(None), 103)
+    kinds += ClaimGeneration, (ClaimQuotas, 200), "grant", "profile"
     assert min(counts[kind] for kind in kinds) > 20, counts
     assert any(replicas.state.eviction_count for replicas in histories)
 
@@ -358,6 +403,62 @@ def test_regular_exchanges_and_their_duplicates_are_never_declined():
     assert replicas.counts[MergeBlock] == replicas.state.merged_count == 12 * len(STORE_IDS)
     assert replicas.state.accounts["a"].period_index == 2
     replicas.assert_equal_states()
+
+
+def create_claim(store_id, known, holder_id=bytes(8), generation=1):
+    known = replace(known, quota_holder=ReportedHolder(holder_id, 5 + ord(store_id) % 4, True, generation))
+    return store_api.parse_view_request(hash_token(store_id), encode_message(messages.ViewRequest(store_id, known)))
+
+
+@pytest.mark.parametrize("cluster_version", [5, 6])
+def test_claims_and_first_profiles_are_never_declined(cluster_version):
+    replicas = Replicas()
+    replicas.state.cluster_version = replicas.reference.state.cluster_version = cluster_version
+    enrolment = changes.Enrolment("d", "rural", None, None)
+    replicas.apply_change(changes.UpsertStores((enrolment,), {"d": StoreProfile(tags=("north",))}))
+    replicas.advance_time(1)
+    for number in range(3):
+        known = KnownSections(
+            profile_tag=b"", quota_cursor=QuotaCursor(replicas.state.version.epoch, max(0, number - 1))
+        )
+        claims = [create_claim(store_id, known, generation=number + 1) for store_id in STORE_IDS]
+        assert all(map(fits_block, claims))
+        assert replicas.run_round([claims[:1], claims[1:]]) == []
+        offers = Offer(f"all-{number}", print_cap=600), Offer(f"north-{number}", print_cap=50, tags=("north",))
+        replicas.apply_change(changes.UpsertOffers(offers))
+        replicas.grant_quotas()
+    assert (replicas.counts["grant"], replicas.counts["profile"]) == (2 * len(STORE_IDS), 3)
+    assert (replicas.counts[ClaimQuotas], replicas.counts[ClaimGeneration]) == (
+        (6, 0) if cluster_version < 6 else (0, 18)
+    )
+    replicas.assert_equal_states()
+
+
+def test_claim_of_an_outdated_copy_or_of_a_displaced_holder_is_declined():
+    replicas, known = Replicas(), KnownSections(quota_cursor=QuotaCursor())
+    assert replicas.run_round([[create_claim("a", known, generation=5)]]) == []
+    outdated, displaced = create_claim("a", known, generation=4), create_claim("b", known)
+    assert replicas.run_round([[outdated, displaced, create_claim("b", known, b"12345678")]]) == [outdated, displaced]
+
+
+def test_worker_gets_each_part_of_a_patch_once_and_never_serves_an_outdated_one():
+    replicas, source = Replicas(), random.Random(0)
+    known = KnownSections(replicas.state.get_store_catalogue(replicas.state.accounts["a"]).tag, catalogue_format=3)
+    bodies = {each: encode_message(messages.ViewRequest(each, known)) for each in "de"}
+    requests = [store_api.parse_view_request(hash_token(each), body) for each, body in bodies.items()]
+    for number in range(2):
+        replicas.apply_change(changes.UpsertOffers((Offer(f"new-{number}", payload=source.randbytes(400).hex()),)))
+        for repeat_count in range(3):
+            assert replicas.run_round([requests]) == []
+            assert replicas.counts["cached part"] == 2 * number + repeat_count
+
+
+def test_part_cache_evicts_its_oldest_parts():
+    cache, knowns = PartCache(3_000), [KnownSections(bytes([index])) for index in range(3)]
+    parts = [PatchPart(bytes([index]), 1_000, 0, bytes(1_000)) for index in range(3)]
+    for index in (0, 0, 0, 1, 2):
+        cache.add_part(knowns[index], parts[index])
+    assert list(cache.select_parts(knowns).values()) == parts[1:]
 
 
 def test_restored_stores_return_to_blocks_once_their_digests_are_recorded():

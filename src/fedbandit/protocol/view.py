@@ -67,6 +67,11 @@ class PatchPart(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_model: bool = False
     """Only from catalogue format 3 on, for a store that has the catalogue and has lost a reply."""
 
+    @property
+    def key(self) -> bytes:
+        """Equal only for equal parts."""
+        return b"%s %d %d" % (self.patch_tag, self.offset, len(self.data))
+
 
 class OfferStatePart(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Successive pages of `withdrawals`, each compressed with zlib."""

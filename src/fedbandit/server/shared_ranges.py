@@ -24,7 +24,7 @@ def mark_shared_range(response: Response, content: bytes, tag: bytes) -> Respons
 def mark_larger_section(response: Response, model: Section | None, part: PatchPart | None) -> Response:
     """`model` and `part` are those in the response's view. Stores that have missed the same change share a part."""
     if part is not None and (model is None or len(part.data) > len(model.encoded)):
-        return mark_shared_range(response, part.data, b"%s %d %d" % (part.patch_tag, part.offset, len(part.data)))
+        return mark_shared_range(response, part.data, part.key)
     return response if model is None else mark_shared_range(response, model.encoded, model.tag)
 
 

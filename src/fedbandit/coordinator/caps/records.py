@@ -8,7 +8,6 @@ Invariants:
 - A round stays until its offers are archived. Only beyond the limits of `transitions` can it go earlier.
 """
 
-import bisect
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -116,30 +115,40 @@ class Round(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def compute_tranche_quotas(self, row: Any, store_indexes: IndexArray) -> IntArray:
         """Return the quotas by kind and store, for some of `list_stores`."""
-        indexes = store_indexes.astype(np.uint64)
-        is_selected = compute_ranks(np.array([row["offer_number"]]), indexes) <= row["max_rank"]
-        weights = WEIGHTS[np.frombuffer(self.rate_classes, np.uint8)[store_indexes]] * is_selected
-        return compute_quotas(row["scales"][:, None], weights, compute_offsets(np.array([row["seed"]]), indexes))
+        rate_classes = np.frombuffer(self.rate_classes, np.uint8)[store_indexes]
+        return compute_row_quotas(np.array([row]), np.zeros(1, np.intp), store_indexes, rate_classes)
+
+    def find_memberships(self, store_indexes: IndexArray) -> BoolArray:
+        """Return by store and mask whether that has the store. Every index is below the length of `rate_classes`."""
+        byte_count = _count_mask_bytes(len(self.rate_classes))
+        if len(store_indexes) == 1:  # A NumPy call for each mask would take ten times as long.
+            (byte_index, bit_index), key = (
+                divmod(int(store_indexes[0]), 8),
+                store_indexes.astype(_STORE_INDEX).tobytes(),
+            )
+            is_in_mask = [
+                mask[byte_index] >> bit_index & 1
+                if len(mask) == byte_count
+                else key in mask and _has_indexes(mask, store_indexes)[0]
+                for mask in self.masks
+            ]
+            return np.array([is_in_mask], bool)
+        byte_indexes, bits = store_indexes >> 3, (1 << (store_indexes & 7)).astype(np.uint8)
+        columns = [
+            np.frombuffer(mask, np.uint8)[byte_indexes] & bits
+            if len(mask) == byte_count
+            else _has_indexes(mask, store_indexes)
+            for mask in self.masks
+        ]
+        return np.array(columns, bool).T
 
     def compute_store_quotas(self, store_index: int) -> tuple[BoolArray, IntArray] | None:
         """Return which of `rows` have the store in their masks, and its quotas by kind and such row. None for none."""
-        if store_index >= len(self.rate_classes):
+        indexes = np.array([store_index])
+        if store_index >= len(self.rate_classes) or not (is_in_mask := self.find_memberships(indexes)[0]).any():
             return None
-        byte_index, bit_index = divmod(store_index, 8)
-        byte_count, key = _count_mask_bytes(len(self.rate_classes)), store_index.to_bytes(4, "little")
-        is_in_mask = [
-            mask[byte_index] >> bit_index & 1
-            if len(mask) == byte_count
-            else key in mask and _has_index(mask, store_index)
-            for mask in self.masks
-        ]
-        if not any(is_in_mask):
-            return None
-        is_included, indexes = np.array(is_in_mask, bool)[self.rows["mask_index"]], np.array([store_index], np.uint64)
-        rows = self.rows if all(is_in_mask) else self.rows[is_included]
-        is_selected = compute_ranks(rows["offer_number"], indexes) <= rows["max_rank"]
-        weights = WEIGHTS[self.rate_classes[store_index]] * is_selected
-        return is_included, compute_quotas(rows["scales"].T, weights, compute_offsets(rows["seed"], indexes))
+        is_included = is_in_mask[self.rows["mask_index"]]
+        return is_included, compute_row_quotas(self.rows, is_included, indexes, self.rate_classes[store_index])
 
 
 class RoundDetails(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -197,13 +206,12 @@ class QuotaState(msgspec.Struct):
         start = store_index * HOLDER_ID_BYTES
         return self.holder_ids[start : start + HOLDER_ID_BYTES] == holder_id and bool(self.reports[store_index])
 
-    def list_owned_rounds(self, store_index: int, holder_id: bytes, received_count: int) -> list[Round]:
-        """Return the released rounds after `received_count` that belong to this holder of the store."""
+    def list_owned_ranges(self, store_index: int, holder_id: bytes) -> list[tuple[int, int]]:
+        """Return the released rounds that belong to this holder of the store, as the counts of `HolderRange`."""
         ranges = [each[1:] for each in self.holder_ranges.get(store_index, ()) if each.holder_id == holder_id]
         if self.is_holder(store_index, holder_id):
             ranges.append((self.forfeited_counts.get(store_index, 0), self.released_count))
-        rounds = [each for each in self.rounds if each.number > received_count]
-        return [each for start, end in ranges for each in rounds if start < each.number <= end]
+        return ranges
 
     def list_reports(self, store_count: int) -> NDArray[np.uint8]:
         return np.frombuffer(bytes(self.reports[:store_count]).ljust(store_count, b"\0"), np.uint8)
@@ -244,6 +252,19 @@ class ReclaimQuotas(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=
     """The sums of their prints and redemptions, by tranche."""
 
 
+def compute_row_quotas(
+    rows: NDArray[Any],
+    selection: IndexArray | BoolArray,
+    store_indexes: IndexArray,
+    rate_classes: NDArray[np.uint8] | int,
+) -> IntArray:
+    """Return the quotas by kind, for pairs of a selected `TRANCHE_ROW` and a store in its mask. They broadcast."""
+    indexes, weights = store_indexes.astype(np.uint64), WEIGHTS[rate_classes]
+    if rows["max_rank"].min() < 1:
+        weights = weights * (compute_ranks(rows["offer_number"][selection], indexes) <= rows["max_rank"][selection])
+    return compute_quotas(rows["scales"].T[:, selection], weights, compute_offsets(rows["seed"][selection], indexes))
+
+
 def get_caps(offer: Offer) -> tuple[int, int]:
     """Return the print cap and the redemption cap, each 0 if there is none."""
     return offer.print_cap or 0, offer.redemption_cap or 0
@@ -274,6 +295,9 @@ def _count_mask_bytes(store_count: int) -> int:
     return -(-store_count // 8)
 
 
-def _has_index(packed_indexes: bytes, store_index: int) -> bool:
+def _has_indexes(packed_indexes: bytes, store_indexes: IndexArray) -> BoolArray:
     indexes = np.frombuffer(packed_indexes, _STORE_INDEX)
-    return bool(store_index == indexes[min(bisect.bisect_left(indexes, store_index), len(indexes) - 1)])
+    is_found: BoolArray = (
+        indexes.take(indexes.searchsorted(store_indexes.astype(_STORE_INDEX)), mode="clip") == store_indexes
+    )
+    return is_found

@@ -27,7 +27,7 @@ from fedbandit.coordinator.caps.suspension import is_granting_suspended, is_offe
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
-from fedbandit.coordinator.state.uploads import UNAUTHENTICATED, authenticate_store
+from fedbandit.coordinator.state.uploads import UNAUTHENTICATED, authenticate_settings
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.errors import InputError
@@ -43,17 +43,21 @@ MAX_LATE_CLAIM_COUNT = 500
 
 
 def check_claim(state: CoordinatorState, claim: ClaimQuotas) -> Account | Refusal | None:
-    """Return the account if `claim` would change the state."""
-    if (account := authenticate_store(state, claim.store_id, claim.token_hash)) is None:
+    """Return the account's settings if `claim` would change the state."""
+    if (account := authenticate_settings(state, claim.store_id, claim.token_hash)) is None:
         return UNAUTHENTICATED
-    quotas, index = state.quotas, account.index
-    is_known = quotas.is_holder(index, claim.holder.holder_id) and quotas.reports[index] == encode_report(claim.holder)
-    return None if is_known and _get_generation(claim) <= quotas.generations.get(index, 0) else account
+    return None if is_claim_recorded(state.quotas, account.index, claim) else account
+
+
+def is_claim_recorded(quotas: QuotaState, store_index: int, claim: ClaimQuotas) -> bool:
+    holder = claim.holder
+    is_known = quotas.is_holder(store_index, holder.holder_id) and quotas.reports[store_index] == encode_report(holder)
+    return is_known and _get_generation(claim) <= quotas.generations.get(store_index, 0)
 
 
 def apply_quota_command(state: CoordinatorState, command: ClaimQuotas | GrantRound | ReclaimQuotas) -> None:
     if isinstance(command, ClaimQuotas):
-        _apply_claim(state, command)
+        apply_claim(state, command)
     elif command.epoch != state.version.epoch:
         return
     elif isinstance(command, GrantRound):
@@ -184,11 +188,11 @@ def check_new_period(state: CoordinatorState, offer: Offer, listed: Offer | None
 
 
 def _get_generation(claim: ClaimQuotas) -> int:
-    return claim.generation if isinstance(claim, ClaimGeneration) else 0
+    return claim.generation if type(claim) is ClaimGeneration else 0
 
 
-def _apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
-    if not isinstance(account := check_claim(state, claim), Account):
+def apply_claim(state: CoordinatorState, claim: ClaimQuotas) -> None:
+    if type(account := check_claim(state, claim)) is not Account:
         return
     quotas, index = state.quotas, account.index
     if not quotas.reports:

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
+from fedbandit.coordinator.caps.records import ClaimQuotas
 from fedbandit.coordinator.serving.block_messages import (
     DECLINED,
     DOWNLOAD,
@@ -23,7 +24,8 @@ from fedbandit.coordinator.serving.block_messages import (
     SharedView,
 )
 from fedbandit.coordinator.serving.held_downloads import complete_ticket
-from fedbandit.coordinator.serving.store_api import StoreRequest
+from fedbandit.coordinator.serving.part_cache import PartCache, Parts
+from fedbandit.coordinator.serving.store_api import StoreRequest, add_quota_grant, build_claim_with_generation
 from fedbandit.coordinator.serving.witnesses import sign_witness
 from fedbandit.coordinator.state.commands import Merge, Reserve
 from fedbandit.coordinator.state.upload_blocks import pack_merge, pack_reserve
@@ -45,11 +47,14 @@ def fits_block(request: StoreRequest) -> bool:
     command = request.command
     if type(command) is Reserve:
         return not command.granted_epoch
-    return command is None or (type(command) is Merge and not command.envelope)
+    if type(command) is ClaimQuotas:
+        return True
+    is_common = command is None or (type(command) is Merge and not command.envelope)
+    return is_common and request.known is not None and request.known.quota_holder is None
 
 
-def build_block(requests: Sequence[StoreRequest], models: Models) -> RequestBlock:
-    records, reserves, merges, noised_values = [], [], [], []
+def build_block(requests: Sequence[StoreRequest], models: Models, part_keys: Iterable[bytes] = ()) -> RequestBlock:
+    records, reserves, merges, noised_values, claims = [], [], [], [], []
     offer_ids: list[str] = []
     decision_counts: list[int] = []
     group_indexes: dict[bytes, int] = {}
@@ -58,7 +63,7 @@ def build_block(requests: Sequence[StoreRequest], models: Models) -> RequestBloc
         if type(command) is Reserve:
             reserves.append(pack_reserve(command))
             grant = command.digest, command.cost, command.sequence
-            records.append(REQUEST_RECORD.pack(request.token_hash, *grant, *_NO_WITNESS, 0, RESERVE, False, b""))
+            records.append(REQUEST_RECORD.pack(request.token_hash, *grant, *_NO_WITNESS, 0, RESERVE, False, b"", b""))
             continue
         assert known is not None
         kind, grant = DOWNLOAD, (b"", 0, 0)
@@ -68,10 +73,12 @@ def build_block(requests: Sequence[StoreRequest], models: Models) -> RequestBloc
             decision_counts += command.decision_counts
             noised_values.append(command.noised_values)
             kind, grant = UPLOAD, (command.digest, 0, command.sequence)
+        elif command is not None:
+            claims.append((len(records), build_claim_with_generation(request), request.has_waited))
         group_index = group_indexes.setdefault(_encode_group(request, known), len(group_indexes))
-        profile = known.profile_tag is not None, known.profile_tag or b""
+        tags = known.profile_tag is not None, known.profile_tag or b"", known.estimates_tag
         records.append(
-            REQUEST_RECORD.pack(request.token_hash, *grant, *_combine_witnesses(known), group_index, kind, *profile)
+            REQUEST_RECORD.pack(request.token_hash, *grant, *_combine_witnesses(known), group_index, kind, *tags)
         )
     return RequestBlock(
         [request.store_id for request in requests],
@@ -83,13 +90,20 @@ def build_block(requests: Sequence[StoreRequest], models: Models) -> RequestBloc
         struct.pack(f"<{len(decision_counts)}I", *decision_counts),
         b"".join(noised_values),
         {name: model.tag for name, model in models.items()},
+        set(part_keys),
+        claims,
     )
 
 
-def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: Models) -> Iterator[Response | None]:
-    """Yield None for a declined request. `models` includes the block's new ones."""
-    views = {index: _insert_model(shared, models) for index, shared in block.views.items()}
-    for request, values in zip(requests, REPLY_RECORD.iter_unpack(block.replies), strict=True):
+def encode_replies(
+    requests: Sequence[StoreRequest], block: ReplyBlock, models: Models, parts: Parts | None = None
+) -> Iterator[Response | None]:
+    """Yield None for a declined request. `models` includes the block's new ones, and `parts` has those it named."""
+    views = {index: _insert_sections(shared, models, parts or {}) for index, shared in block.views.items()}
+    grants = dict(
+        zip(block.grant_indexes, block.grant_inputs.compute_grants() if block.grant_inputs else (), strict=True)
+    )
+    for index, (request, values) in enumerate(zip(requests, REPLY_RECORD.iter_unpack(block.replies), strict=True)):
         sequence, digest, *counts, grant_ms, increment_count, max_count, renewal_ms, epoch, position, view_index = (
             values
         )
@@ -119,8 +133,10 @@ def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: 
         witness = sign_witness(
             block.witness_key, request.store_id, block.version, block.change_count, ledger.merged_count
         )
-        view = replace(shared, witness=witness)
-        if request.command is None:
+        view = replace(shared, witness=witness, profile=block.profiles.get(index))
+        if index in grants:
+            view = add_quota_grant(view, grants[index])
+        if type(request.command) is not Merge:
             body = encode_message(messages.ViewReply(view, ledger, request.held_s))
         else:
             acknowledgement = messages.Acknowledgement(sequence, digest, ViewVersion(epoch, position))
@@ -129,7 +145,7 @@ def encode_replies(requests: Sequence[StoreRequest], block: ReplyBlock, models: 
 
 
 def _encode_group(request: StoreRequest, known: KnownSections) -> bytes:
-    """The core compares the witnesses and the profile's tag in columns. Of the times, only their order matters."""
+    """The core compares the witnesses and two tags in columns. Of the times, only their order matters."""
     if (hold := request.hold) is not None:
         hold = messages.Hold(int(request.held_s < hold.timeout_s), int(request.held_s < hold.estimates_delay_s))
     return encode_message(
@@ -138,7 +154,9 @@ def _encode_group(request: StoreRequest, known: KnownSections) -> bytes:
             store_id="",
             token_hash=b"",
             command=None,
-            known=replace(known, witness=None, notice_witness=None, profile_tag=None),
+            known=replace(
+                known, witness=None, notice_witness=None, profile_tag=None, estimates_tag=b"", quota_holder=None
+            ),
             hold=hold,
             held_s=0.0,
             estimates_delay_s=math.inf if request.held_s < request.estimates_delay_s else 0.0,
@@ -157,14 +175,25 @@ def _combine_witnesses(known: KnownSections) -> tuple[int, ...]:
     return max(witnesses, default=_NO_WITNESS)
 
 
-def _insert_model(shared: SharedView, models: Models) -> tuple[View | HoldTicket, Section | None]:
-    if shared.view is None:
+def _insert_sections(shared: SharedView, models: Models, parts: Parts) -> tuple[View | HoldTicket, Section | None]:
+    if (view := shared.view) is None:
         assert shared.ticket is not None
         return shared.ticket, None
+    if shared.part_key is not None and view.patch_part is None:
+        view = replace(view, patch_part=parts[shared.part_key])
     if shared.model_segment is None:
-        return shared.view, None
+        return view, None
     model = models[shared.model_segment]
-    return replace(shared.view, estimates=model.encoded), model
+    return replace(view, estimates=model.encoded), model
+
+
+def retain_parts(requests: Sequence[StoreRequest], block: ReplyBlock, cache: PartCache) -> None:
+    """Add the parts that the core has sent."""
+    parts = {index: x.view.patch_part for index, x in block.views.items() if x.view and x.view.patch_part}
+    view_indexes = REPLY_RECORD.view_records(block.replies)["view_index"].tolist() if parts else []
+    for request, view_index in zip(requests, view_indexes, strict=False):
+        if (part := parts.pop(view_index, None)) is not None and request.known is not None:
+            cache.add_part(request.known, part)
 
 
 class BlockLink(LocalCoreLink):
@@ -175,6 +204,7 @@ class BlockLink(LocalCoreLink):
         self._blocked_count = 0
         """The requests that wait here or in a block, without one for each block, which the base class counts."""
         self._models: Models = {}
+        self._part_cache = PartCache()
 
     def forward(self, request: object, respond: Respond, *, reports_hold: bool = False) -> None:
         if type(request) is not StoreRequest or not fits_block(request):  # The core holds only masked uploads.
@@ -198,11 +228,12 @@ class BlockLink(LocalCoreLink):
                 super().forward(request, respond)
         else:
             self._blocked_count -= 1
-            receive_response = functools.partial(self._receive_response, requests, callbacks, self._models)
-            super().forward(build_block(requests, self._models), receive_response)
+            parts = self._part_cache.select_parts([each.known for each in requests if each.known is not None])
+            receive_response = functools.partial(self._receive_response, requests, callbacks, self._models, parts)
+            super().forward(build_block(requests, self._models, parts), receive_response)
 
     def _receive_response(
-        self, requests: list[StoreRequest], callbacks: list[Respond], models: Models, response: Response
+        self, requests: list[StoreRequest], callbacks: list[Respond], models: Models, parts: Parts, response: Response
     ) -> None:
         self._blocked_count -= len(requests) - 1
         replies: Iterable[Response | None] = [None if response.status == CONTINUE_STATUS else response] * len(requests)
@@ -210,7 +241,8 @@ class BlockLink(LocalCoreLink):
             block = decode_message(response.body, ReplyBlock)
             if block.new_models:
                 models, self._models = models | block.new_models, self._models | block.new_models
-            replies = encode_replies(requests, block, models)
+            retain_parts(requests, block, self._part_cache)
+            replies = encode_replies(requests, block, models, parts)
         for request, respond, reply in zip(requests, callbacks, replies, strict=True):
             if reply is None:
                 super().forward(request, respond)

@@ -2,8 +2,11 @@
 
 import msgspec
 
+from fedbandit.coordinator.caps.records import ClaimGeneration
+from fedbandit.coordinator.caps.serving import GrantInputs
 from fedbandit.coordinator.state.account_table import PROFILE_TAG_FORMAT
 from fedbandit.coordinator.state.records import RecordFormat
+from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.protocol.view import Section, View, ViewVersion
 from fedbandit.server.hold_messages import HoldTicket
 
@@ -11,10 +14,12 @@ RESERVE, UPLOAD, DOWNLOAD = range(3)
 NO_VIEW, DECLINED = -1, -2
 """Values of `view_index`. The worker sends a declined request again by itself."""
 
+TAG_FORMAT = PROFILE_TAG_FORMAT
 REQUEST_RECORD = RecordFormat(
     {"token_hash": "32s", "digest": "32s", "cost": "q", "sequence": "q"}
     | dict.fromkeys(("witness_epoch", "witness_position", "witness_change_count", "witness_merged_count"), "q")
-    | {"group_index": "i", "kind": "B", "takes_profile": "?", "profile_tag": PROFILE_TAG_FORMAT}
+    | {"group_index": "i", "kind": "B", "takes_profile": "?"}
+    | dict.fromkeys(("profile_tag", "estimates_tag"), TAG_FORMAT)
 )
 """The witness's fields are the maxima over the request's witnesses of the latest epoch, or 0."""
 
@@ -54,17 +59,23 @@ class RequestBlock(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=-
     noised_values: bytes
     model_tags: dict[str, bytes]
     """By segment, of the models that the worker has."""
+    part_keys: set[bytes]
+    """Of the parts of patches that the worker has for these requests. See `PatchPart.key`."""
+    claims: list[tuple[int, ClaimGeneration, bool]]
+    """For each download that names a holder of quotas: its index, its command, and whether it `has_waited`."""
 
 
 class SharedView(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """It has either `view` or `ticket`."""
 
     view: View | None
-    """Its witness is another store's."""
+    """Its witness and its profile are another store's."""
     model_segment: str | None = None
     """The segment whose model the worker puts into `view`."""
     ticket: HoldTicket | None = None
     """Of `build_ticket`."""
+    part_key: bytes | None = None
+    """Of the part in `view`, which is None there if the worker has it."""
 
 
 class ReplyBlock(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -86,3 +97,8 @@ class ReplyBlock(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """By `view_index`."""
     new_models: dict[str, Section]
     """By segment."""
+    profiles: dict[int, StoreProfile]
+    """By the request's index, for the views that have one."""
+    grant_indexes: list[int]
+    """Of the requests that get a grant of quotas."""
+    grant_inputs: GrantInputs | None

@@ -13,7 +13,9 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from fedbandit.coordinator.caps.records import ClaimQuotas
 from fedbandit.coordinator.serving import store_api
+from fedbandit.coordinator.serving.block_claims import BlockClaims
 from fedbandit.coordinator.serving.block_messages import (
     DECLINED,
     DOWNLOAD,
@@ -22,6 +24,7 @@ from fedbandit.coordinator.serving.block_messages import (
     REPLY_RECORD,
     REQUEST_RECORD,
     RESERVE,
+    TAG_FORMAT,
     UPLOAD,
     ReplyBlock,
     RequestBlock,
@@ -38,10 +41,11 @@ from fedbandit.coordinator.state.commands import MergeBlock, ReserveBlock
 from fedbandit.coordinator.state.contacts import ContactRecorder
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.machine import CoordinatorMachine
-from fedbandit.coordinator.state.records import Records, take_records
+from fedbandit.coordinator.state.records import RecordFormat, Records, take_records
 from fedbandit.coordinator.state.row_buffer import build_offer_columns
 from fedbandit.learning.arrays import BoolArray, IndexArray
 from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.store_profile import EMPTY_PROFILE
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import CONTINUE_STATUS, Respond, Response
@@ -50,6 +54,10 @@ CONVERSION_INTERVAL_S = 1.0
 CONVERSION_PAUSE_S = 0.001
 MAX_IDLE_WRITE_COUNT = 4_000
 """Of rows in one `CONVERSION_INTERVAL_S`. With more, the accounts are converted only when they are read."""
+MAX_CACHED_GROUP_COUNT = 4_096
+_OTHER_PROFILE_TAG = b"\0"
+"""No profile has it."""
+_TAG_RECORD = RecordFormat({"tag": TAG_FORMAT})
 
 
 class BlockRound:
@@ -60,10 +68,12 @@ class BlockRound:
         self._requests = REQUEST_RECORD.view_records(b"".join([block.requests for block in blocks]))
         store_indexes = _look_up(state.accounts.indexes, [block.store_ids for block in blocks])
         self._is_enrolled, self._store_indexes = store_indexes >= 0, np.maximum(store_indexes, 0)
+        self._claims = BlockClaims(state, blocks, self._store_indexes)
 
-    def build_commands(self, state: CoordinatorState) -> Iterator[ReserveBlock | MergeBlock]:
+    def build_commands(self, state: CoordinatorState) -> Iterator[ReserveBlock | MergeBlock | ClaimQuotas]:
         kinds, rows = self._requests["kind"], state.accounts.read_rows(self._store_indexes, state.segments)
         is_accepted = self._check_callers(state, rows)
+        yield from self._claims.list_commands(state, is_accepted)
         if len(indexes := np.flatnonzero(kinds == RESERVE)):
             records = upload_blocks.RESERVE_RECORD.view_records(bytearray().join([b.reserves for b in self.blocks]))
             records["store_index"] = self._store_indexes[indexes]
@@ -83,22 +93,27 @@ class BlockRound:
         has_effect = (requests["sequence"] == rows["sequence"]) & (requests["digest"] == rows["digest"])
         has_effect &= np.where(kinds == RESERVE, requests["cost"] == rows["cost"], rows["is_merged"])
         is_answered = self._check_callers(state, rows) & (has_effect | (kinds == DOWNLOAD))
-        is_answered &= ~requests["takes_profile"] | (requests["profile_tag"] == rows["profile_tag"])
+        is_answered[self._claims.list_declined_indexes(state, is_answered)] = False
+        lacks_profile = is_answered & requests["takes_profile"] & (requests["profile_tag"] != rows["profile_tag"])
         replies = _build_ledgers(state, rows)
         view_indexes = replies["view_index"]
         view_indexes[:] = np.where(is_answered, NO_VIEW, DECLINED)
         indexes = np.flatnonzero(is_answered & (kinds != RESERVE))
-        audience_indexes = rows["audience_index"][indexes]
-        views, view_indexes[indexes] = self._build_views(state, indexes, audience_indexes, contacts, budget)
-        end = 0
-        for block in self.blocks:
+        keys = rows["audience_index"][indexes] << 1 | lacks_profile[indexes]
+        views, fits_grant, view_indexes[indexes] = self._build_views(state, indexes, keys, contacts, budget)
+        grants = self._claims.select_grants(state, np.array([*fits_grant, False, False])[view_indexes])
+        end, settings = 0, state.accounts.settings
+        for block, (grant_indexes, grant_inputs) in zip(self.blocks, grants, strict=True):
             start, end = end, end + len(block.store_ids)
             view_counts = Counter(view_indexes[start:end].tolist())
-            used_views = {index: views[index] for index in view_counts if index >= 0}
+            used_views = {
+                index: views[index][views[index][0].part_key in block.part_keys] for index in view_counts if index >= 0
+            }
             segments = filter(None, {view.model_segment for view in used_views.values()})
             models = {name: state.segments[name].estimates for name in segments}
             restored_indexes = self._store_indexes[start:end][rows["has_recovery"][start:end]]
-            restored = map(state.accounts.settings.__getitem__, restored_indexes.tolist())
+            restored = map(settings.__getitem__, restored_indexes.tolist())
+            profile_indexes = lacks_profile[start:end].nonzero()[0].tolist()
             reply = ReplyBlock(
                 state.version,
                 state.change_count,
@@ -109,6 +124,12 @@ class BlockRound:
                 {account.store_id: account.recovery.highest_grant for account in restored if account.recovery},
                 used_views,
                 {name: model for name, model in models.items() if block.model_tags.get(name) != model.tag},
+                {
+                    index: settings[self._store_indexes[start + index]].profile or EMPTY_PROFILE
+                    for index in profile_indexes
+                },
+                grant_indexes,
+                grant_inputs,
             )
             ticket_count = sum(view_counts[index] for index, view in used_views.items() if view.ticket is not None)
             yield reply, end - start - view_counts[DECLINED] - ticket_count
@@ -142,36 +163,71 @@ class BlockRound:
         self,
         state: CoordinatorState,
         indexes: IndexArray,
-        audience_indexes: IndexArray,
+        store_keys: IndexArray,
         contacts: ContactRecorder,
         budget: RoundBudget | None,
-    ) -> tuple[list[SharedView], IndexArray]:
-        """Return the views for the requests at `indexes`, and each one's view index. Record their contacts."""
+    ) -> tuple[list[tuple[SharedView, SharedView]], list[bool], IndexArray]:
+        """Return the views for the requests at `indexes`, and each one's view index. Record their contacts.
+
+        Each view comes with and without its part, and with whether it has space for a grant of quotas.
+        """
         if not len(indexes):
-            return [], indexes
-        numbers: dict[bytes, int] = {}
-        group_numbers = [numbers.setdefault(group, len(numbers)) for block in self.blocks for group in block.groups]
-        first_groups = itertools.accumulate([len(block.groups) for block in self.blocks[:-1]], initial=0)
-        offsets = np.repeat(list(first_groups), [len(block.store_ids) for block in self.blocks])
-        keys = np.array(group_numbers)[(self._requests["group_index"] + offsets)[indexes]] << 32 | audience_indexes
-        keys, first_indexes, view_indexes = np.unique(keys, return_index=True, return_inverse=True)
-        groups, store_indexes = [decode_message(group, StoreRequest) for group in numbers], self._store_indexes[indexes]
-        views: list[SharedView] = []
-        update_indexes, built_indexes = [], []
-        for key, store_index in zip(keys.tolist(), store_indexes[first_indexes].tolist(), strict=True):
-            account, request = state.accounts.settings[store_index], groups[key >> 32]
+            return [], [], indexes
+        variants, variant_indexes = self._list_variants(state, indexes, store_keys)
+        views: list[tuple[SharedView, SharedView]] = []
+        update_indexes, built_indexes, fits_grant = [], [], []
+        for account, request in variants:
             assert request.known is not None
             if budget is not None and budget.must_defer(state, account, request.known):
                 built_indexes.append(DECLINED)
                 update_indexes.append(-1)
                 continue
             built_indexes.append(len(views))
-            views.append(_build_shared_view(state, account, request))
+            shared, has_space = _build_shared_view(state, account, request)
+            views.append((shared, _remove_part(shared)))
+            fits_grant.append(has_space)
             update = store_api.build_contact_update(state, account, request, is_served=True)
             update_indexes.append(-1 if update is None else contacts.add_update(state, update))
-        updates = np.array(update_indexes)[view_indexes]
-        contacts.add_contacts(store_indexes[updates >= 0], updates[updates >= 0])
-        return views, np.array(built_indexes)[view_indexes]
+        updates = np.array(update_indexes)[variant_indexes]
+        contacts.add_contacts(self._store_indexes[indexes][updates >= 0], updates[updates >= 0])
+        return views, fits_grant, np.array(built_indexes)[variant_indexes]
+
+    def _list_variants(
+        self, state: CoordinatorState, indexes: IndexArray, store_keys: IndexArray
+    ) -> tuple[list[tuple[Account, StoreRequest]], IndexArray]:
+        """Return one store and request for each distinct view, and its index for each of `indexes`.
+
+        `store_keys` has each audience's index, and in the lowest bit whether the store lacks its profile.
+        """
+        numbers: dict[bytes, int] = {}
+        group_numbers = [numbers.setdefault(group, len(numbers)) for block in self.blocks for group in block.groups]
+        first_groups = itertools.accumulate([len(block.groups) for block in self.blocks[:-1]], initial=0)
+        offsets = np.repeat(list(first_groups), [len(block.store_ids) for block in self.blocks])
+        keys = np.array(group_numbers)[(self._requests["group_index"] + offsets)[indexes]] << 32 | store_keys
+        keys, first_indexes, key_indexes = np.unique(keys, return_index=True, return_inverse=True)
+        groups, candidates, model_tags = list(map(_decode_group, numbers)), [], []
+        for key, store_index in zip(keys.tolist(), self._store_indexes[indexes[first_indexes]].tolist(), strict=True):
+            account, request = state.accounts.settings[store_index], groups[key >> 32]
+            assert request.known is not None
+            model_tags.append(model_tag := store_api.get_model(state, account, request.known).tag)
+            candidates.append((account, request, model_tag, _OTHER_PROFILE_TAG if key & 1 else None))
+        tags = _TAG_RECORD.view_records(b"".join(map(_TAG_RECORD.pack, model_tags)))["tag"]
+        has_model = self._requests["estimates_tag"][indexes] == tags[key_indexes]
+        keys, variant_indexes = np.unique(key_indexes << 1 | has_model, return_inverse=True)
+        variants = []
+        for key in keys.tolist():
+            account, request, model_tag, profile_tag = candidates[key >> 1]
+            if key & 1 or profile_tag:
+                assert request.known is not None
+                known = replace(request.known, estimates_tag=model_tag if key & 1 else b"", profile_tag=profile_tag)
+                request = replace(request, known=known)
+            variants.append((account, request))
+        return variants, variant_indexes
+
+
+@functools.lru_cache(MAX_CACHED_GROUP_COUNT)
+def _decode_group(group: bytes) -> StoreRequest:
+    return decode_message(group, StoreRequest)
 
 
 def _look_up(numbers: dict[str, int], id_lists: list[list[str]]) -> IndexArray:
@@ -191,16 +247,24 @@ def _build_ledgers(state: CoordinatorState, rows: Records) -> Records:
     return replies
 
 
-def _build_shared_view(state: CoordinatorState, account: Account, request: StoreRequest) -> SharedView:
+def _build_shared_view(state: CoordinatorState, account: Account, request: StoreRequest) -> tuple[SharedView, bool]:
+    """See `build_view_without_grant`."""
     assert request.known is not None
     if request.hold is not None and not request.has_waited:
         ticket = build_ticket(state, account, request.known)
         if complete_ticket(ticket, request):
-            return SharedView(None, ticket=ticket)
-    view = store_api.build_view(state, account, request, b"")
+            return SharedView(None, ticket=ticket), False
+    view, fits_grant = store_api.build_view_without_grant(state, account, request, b"")
+    part_key = None if view.patch_part is None else view.patch_part.key
     if view.estimates is state.segments[account.segment].estimates.encoded:
-        return SharedView(replace(view, estimates=None), account.segment)
-    return SharedView(view)
+        return SharedView(replace(view, estimates=None), account.segment, None, part_key), fits_grant
+    return SharedView(view, part_key=part_key), fits_grant
+
+
+def _remove_part(shared: SharedView) -> SharedView:
+    if shared.view is None or shared.part_key is None:
+        return shared
+    return replace(shared, view=replace(shared.view, patch_part=None))
 
 
 class BlockServer:

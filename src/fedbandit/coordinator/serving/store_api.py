@@ -37,7 +37,7 @@ from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.increment import Increment, compute_digest
 from fedbandit.protocol.own_budget import OwnBudget
-from fedbandit.protocol.quotas import QuotaHolder
+from fedbandit.protocol.quotas import QuotaGrant, QuotaHolder
 from fedbandit.protocol.refusals import Refusal, RefusalCode
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile, compute_profile_tag
 from fedbandit.protocol.view import (
@@ -206,12 +206,15 @@ PARSERS |= {path.replace(messages.PATH_PREFIX, messages.PREVIOUS_PATH_PREFIX): e
 
 def add_generation(state: CoordinatorState, request: StoreRequest) -> StoreRequest:
     """Add it to a claim, once every replica can read it in the log."""
-    if type(claim := request.command) is not ClaimQuotas or state.cluster_version < 6:
+    if type(request.command) is not ClaimQuotas or state.cluster_version < 6:
         return request
-    assert request.known is not None and request.known.quota_holder is not None
-    generation = request.known.quota_holder.generation
-    command = ClaimGeneration(claim.store_id, claim.token_hash, claim.holder, claim.cursor, generation)
-    return msgspec.structs.replace(request, command=command)
+    return msgspec.structs.replace(request, command=build_claim_with_generation(request))
+
+
+def build_claim_with_generation(request: StoreRequest) -> ClaimGeneration:
+    claim, known = request.command, request.known
+    assert type(claim) is ClaimQuotas and known is not None and known.quota_holder is not None
+    return ClaimGeneration(claim.store_id, claim.token_hash, claim.holder, claim.cursor, known.quota_holder.generation)
 
 
 def check_request(state: CoordinatorState, request: StoreRequest) -> CheckResult | None:
@@ -332,6 +335,24 @@ def get_model(state: CoordinatorState, audience: Audience | Account, known: Know
 
 
 def build_view(state: CoordinatorState, account: Account, request: StoreRequest, witness_key: bytes) -> View:
+    view, fits_grant = build_view_without_grant(state, account, request, witness_key)
+    if view.lacks_catalogue or view.lacks_estimates:
+        return view
+    assert request.known is not None
+    grant = report_newer_generation(state, account.index, request.known)
+    if grant is None and fits_grant and isinstance(request.command, ClaimQuotas):
+        grant = build_quota_grant(state, account.index, request.known)
+    return view if grant is None else add_quota_grant(view, grant)
+
+
+def add_quota_grant(view: View, grant: QuotaGrant) -> View:
+    return msgspec.structs.replace(view, quota_grant=grant, lacks_quotas=False)
+
+
+def build_view_without_grant(
+    state: CoordinatorState, account: Account, request: StoreRequest, witness_key: bytes
+) -> tuple[View, bool]:
+    """Also return whether it `lacks_quotas`, and has space for them."""
     known, segment = request.known, state.segments[account.segment]
     assert known is not None
     catalogue, model = get_catalogue(state, account), get_model(state, account, known)
@@ -354,15 +375,9 @@ def build_view(state: CoordinatorState, account: Account, request: StoreRequest,
     witness = build_witness(state, account, witness_key)
     omits_urls = known.urls_tag in (None, urls_tag) or (must_be_small and len(urls) > MAX_HELD_RECALL_BYTES)
     view = _assemble_view(state, sections, checksum, witness, None if omits_urls else urls, profile)
-    if sections.lacks_catalogue or sections.lacks_estimates:
-        return view
-    if (grant := report_newer_generation(state, account.index, known)) is not None:
-        return msgspec.structs.replace(view, quota_grant=grant)
-    if has_current_quotas(state, known):
-        return view
-    takes_grant = isinstance(request.command, ClaimQuotas) and not must_be_small
-    grant = build_quota_grant(state, account.index, known) if takes_grant else None
-    return msgspec.structs.replace(view, quota_grant=grant, lacks_quotas=grant is None)
+    if sections.lacks_catalogue or sections.lacks_estimates or has_current_quotas(state, known):
+        return view, False
+    return msgspec.structs.replace(view, lacks_quotas=True), not must_be_small
 
 
 @functools.lru_cache(1)

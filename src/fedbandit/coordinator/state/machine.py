@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from fedbandit.coordinator.aggregation.transitions import apply_cohort_command
-from fedbandit.coordinator.caps.records import ClaimQuotas, GrantRound, ReclaimQuotas
-from fedbandit.coordinator.caps.transitions import apply_quota_command, record_mirrored_rounds
+from fedbandit.coordinator.caps.records import ClaimGeneration, ClaimQuotas, GrantRound, ReclaimQuotas
+from fedbandit.coordinator.caps.transitions import apply_claim, apply_quota_command, record_mirrored_rounds
 from fedbandit.coordinator.operator_changes.changes import SetCampaign
 from fedbandit.coordinator.operator_changes.operator_commands import apply_operator_command, plan_change, write_plan
 from fedbandit.coordinator.restore.epochs import (
@@ -87,6 +87,8 @@ class CoordinatorMachine:
                 apply_reserve_block(state, command)
             elif type(command) is MergeBlock:
                 apply_merge_block(state, command)
+            elif type(command) is ClaimGeneration:
+                apply_claim(state, command)
             elif isinstance(command, Resend):
                 apply_resend(state, command)
             elif isinstance(command, Tick):
