@@ -22,7 +22,7 @@ def test_every_recall_reaches_every_store(tmp_path, pytestconfig):
 
 
 def test_store_that_a_change_misses_is_infinitely_late():
-    stores = [StoreRecord([0.0, 11.5], [], []), StoreRecord([0.0], [], [])]
+    stores = [StoreRecord([0.0, 11.5], [], [], [1, 2]), StoreRecord([0.0], [], [], [1])]
     assert summarize_arrivals(WatchResult(stores[:1]), [(10.0, 11.0)], None)["p99_s"] == 0.5
     assert summarize_arrivals(WatchResult(stores), [(10.0, 11.0)], None)["p99_s"] == math.inf
 
@@ -30,3 +30,13 @@ def test_store_that_a_change_misses_is_infinitely_late():
 def test_polling_pays_for_a_connection_every_ten_minutes():
     daily_bytes = compute_daily_bytes(ExchangeBytes(3_000, 700, 2_000), 1.0, can_hold=False)
     assert daily_bytes == pytest.approx(144 * 5_700, rel=0.02)
+
+
+@pytest.mark.slow
+def test_flyer_benchmark_times_both_recalls_of_a_pair(tmp_path, pytestconfig):
+    options = ["--stores", "100", "--segments", "4", "--cores", "1", "--recalls", "0", "--no-kill"]
+    command = [sys.executable, "-m", "benchmarks.propagation.flyer", *options, "--json", tmp_path / "out.json"]
+    subprocess.run(command, check=True, cwd=pytestconfig.rootpath)
+    first, second = json.loads((tmp_path / "out.json").read_text())["figures"]
+    assert "recall" in first and "second" in second
+    assert all(each["first_half_90_99_all_s"][0] is not None and each["gap_s"] > 0 for each in (first, second))

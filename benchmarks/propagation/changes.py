@@ -55,10 +55,15 @@ def summarize_arrivals(result: WatchResult, changes: Sequence[Change], fault_s: 
         "event_counts": dict(result.event_counts),
     }
     if fault_s is not None:
-        ends_s = [store.outages[-1][1] for store in result.stores if store.outages and store.outages[-1][1] > fault_s]
-        figures["reconnected_count"] = len(ends_s)
-        figures["reconnect_p99_s"] = _compute_quantile([np.array(ends_s) - fault_s] if ends_s else [], 0.99)
+        figures["reconnected_count"] = len(ends_s := list_reconnections_s(result, fault_s))
+        figures["reconnect_p99_s"] = _compute_quantile([ends_s - fault_s] if len(ends_s) else [], 0.99)
     return figures
+
+
+def list_reconnections_s(result: WatchResult, fault_s: float) -> np.ndarray:
+    """Return when each store that had an outage after `fault_s` first had a view again."""
+    ends_s = (next((end_s for _, end_s in store.outages if end_s > fault_s), None) for store in result.stores)
+    return np.array([end_s for end_s in ends_s if end_s is not None])
 
 
 def list_main_periods_s(result: WatchResult, changes: Sequence[Change]) -> list[tuple[float, float]]:

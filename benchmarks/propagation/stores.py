@@ -1,6 +1,9 @@
 """Stores that only download, on the real client's `DownloadSchedule`, `Failover` and snapshot grid."""
 
 import asyncio
+import functools
+import gc
+import math
 import random
 import time
 from collections import Counter
@@ -19,6 +22,7 @@ from benchmarks.storm.sections import StoreSections
 from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.sync.download_schedule import DownloadSchedule
 from fedbandit.client.sync.exchanger import HEARTBEAT_GRACE_REAL_S, HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
+from fedbandit.client.sync.failover import FailureScope
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -35,7 +39,9 @@ class StoreRecord(NamedTuple):
     catalogue_arrivals_s: list[float]
     model_arrivals_s: list[float]
     outages: list[tuple[float, float]]
-    """From a failed request until the next view."""
+    """From a failed request until the next view, or infinity."""
+    change_counts: list[int]
+    """For each catalogue, how many changes of the operator it includes."""
 
 
 @dataclass
@@ -63,9 +69,10 @@ class WatchLoad:
     async def run_share(self, index: int, share_count: int, start_s: float) -> WatchResult:
         result, random_source = WatchResult(), random.Random(f"{self.store_ids[0]} {index}")
         store_tasks, samples = [], []
+        gc.disable()  # A collection would stop thousands of stores for half a second.
         async with asyncio.TaskGroup() as tasks:
             for store_id in self.store_ids[index::share_count]:
-                result.stores.append(record := StoreRecord([], [], []))
+                result.stores.append(record := StoreRecord([], [], [], []))
                 first_s = start_s + random_source.uniform(0, self.window_s)
                 store = self._run_store(store_id, first_s, record, result.event_counts, random_source)
                 store_tasks.append(tasks.create_task(store))
@@ -90,7 +97,8 @@ class WatchLoad:
         self, store_id: str, first_s: float, record: StoreRecord, counts: Counter[str], random_source: random.Random
     ) -> None:
         config, token = self.chain.admin_config, self.chain.tokens[store_id]
-        link = Link(config.replica_urls, config.ca_certificate, random_source, counts)
+        find_slot_s = functools.partial(find_next_slot_s, first_s, PERSIST_INTERVAL_REAL_S)
+        link = Link(config.replica_urls, config.ca_certificate, random_source, counts, find_slot_s=find_slot_s)
         failover = create_failover(config.replica_urls, random_source, self.first_url_share)
         schedule = DownloadSchedule(Clock(), 0.0, can_hold=self.can_hold)
         sections, version, failure_s, next_s = self.create_sections(store_id), ViewVersion(0, 0), None, first_s
@@ -98,7 +106,8 @@ class WatchLoad:
         while True:
             if (delay_s := max(next_s, schedule.next_request_s) - time.time()) > KEEP_ALIVE_REAL_S:
                 link.close()
-            await asyncio.sleep(delay_s + 0.001)
+            if delay_s > 0:
+                await asyncio.sleep(delay_s + 0.001)
             schedule.start_request()
             sent_s = time.time()
             hold = schedule.build_hold(sent_s) if failure_s is None else None
@@ -112,12 +121,15 @@ class WatchLoad:
             except OSError as error:
                 status = type(error).__name__
             counts[str(status)] += 1
-            now_s = time.time()
-            next_s = find_next_slot_s(first_s, PERSIST_INTERVAL_REAL_S, now_s) if hold else now_s
+            has_arrived = link.received_s > sent_s and status != "TimeoutError"
+            now_s = link.received_s if has_arrived else time.time()
+            next_s = find_slot_s(now_s) if hold else now_s
             if status != 200:
                 link.close()
-                failure_s = failure_s or now_s
-                next_s = max(next_s, now_s + failover.record_failure(0.0 if hold else now_s - sent_s, 0.0))
+                if failure_s is None:
+                    record.outages.append((failure_s := now_s, math.inf))
+                scope = FailureScope.SERVER if isinstance(status, int) else FailureScope.LINK
+                next_s = max(next_s, now_s + failover.record_failure(0.0 if hold else now_s - sent_s, 0.0, scope))
                 continue
             failover.record_success(0.0 if hold else now_s - sent_s)
             reply = decode_message(reply_body, ViewReply)
@@ -129,13 +141,13 @@ class WatchLoad:
                 counts["recall_bytes"] += len(reply_body)
             if view.patch_part is not None and not view.lacks_catalogue:
                 record.catalogue_arrivals_s.append(now_s)
+                record.change_counts.append(view.witness.change_count)
                 counts["recall_count"] += 1
             if view.estimates is not None:
                 counts["viewed_store_count"] += not record.model_arrivals_s
                 record.model_arrivals_s.append(now_s)
             if failure_s is not None:
-                record.outages.append((failure_s, now_s))
-                failure_s = None
+                record.outages[-1], failure_s = (failure_s, now_s), None
             is_continued, lacked_catalogue = view.lacks_catalogue or lacked_catalogue, view.lacks_catalogue
             if hold and not view.has_sections and reply.held_s < hold.timeout_s - 1:
                 sections.postpone_estimates()

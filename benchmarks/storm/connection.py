@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 import random
 import re
 import socket
@@ -34,20 +35,28 @@ def _get_client_hello(ca_certificate: str, host: str) -> ClientHello:
 
 
 class Connection:
-    """Each wait raises `TimeoutError` after `timeout_s` without progress, unless that is None."""
+    """Each wait raises `TimeoutError` after `timeout_s` without progress, unless that is None, and at `deadline_s`."""
 
     def __init__(self, timeout_s: float | None) -> None:
         self.timeout_s = timeout_s
+        self.deadline_s = math.inf
+        """A monotonic time."""
         self._loop = asyncio.get_running_loop()
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
         self.received_s = 0.0
         """The Unix time at which the kernel received the last bytes read. It excludes the generator's own queue."""
+        self.find_resume_s: Callable[[float], float] | None = None
+        """Returns the Unix time at which to process the bytes of a given `received_s`. With None, that is at once."""
+        self._received = b""
         self._waiter: asyncio.Future[None] | None = None
         self._has_reader = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_s = self._wait_end_s = math.inf
 
     def close(self) -> None:
+        self._set_timer(math.inf)
         self._remove_reader()
         self._socket.close()
 
@@ -103,28 +112,58 @@ class Connection:
     async def _receive(self) -> bytes:
         """Return the next application data, which can be empty."""
         if not self._has_reader:  # It stays registered, which saves two system calls for each wait.
-            self._loop.add_reader(self._socket.fileno(), self._finish_wait)
+            self._loop.add_reader(self._socket.fileno(), self._read_socket)
             self._has_reader = True
         await self._wait_for_socket()
-        received, ancillary, _, _ = self._socket.recvmsg(32 * 1024, _ANCILLARY_BYTES)
+        received, self._received = self._received, b""
         if not received:
             raise ConnectionResetError("the server closed the connection")
-        # Linux starts to timestamp packets only shortly after the first socket has asked for it.
-        seconds, microseconds = _TIMEVAL.unpack(ancillary[0][2]) if ancillary else (time.time(), 0)
-        self.received_s = seconds + microseconds / 1e6
         return self._session.receive_bytes(received)
+
+    def _read_socket(self) -> None:
+        if self._waiter is None:
+            self._remove_reader()
+            return
+        is_first = not self._received
+        try:
+            received, ancillary, _, _ = self._socket.recvmsg(64 * 1024, _ANCILLARY_BYTES)
+        except ConnectionError:
+            received, ancillary = b"", []
+        if received or is_first:  # Linux starts to timestamp packets only shortly after the first socket asks for it.
+            seconds, microseconds = _TIMEVAL.unpack(ancillary[0][2]) if ancillary else (time.time(), 0)
+            self.received_s, self._received = seconds + microseconds / 1e6, self._received + received
+        if not received:
+            self._remove_reader()
+        if is_first and self.find_resume_s is not None:
+            self._wait_end_s = math.inf
+            self._loop.call_later(self.find_resume_s(self.received_s) - time.time() + 0.001, self._finish_wait)
+        elif is_first:
+            self._finish_wait()
 
     async def _wait_for_socket(self) -> None:
         self._waiter = self._loop.create_future()
+        self._wait_end_s = min(self.deadline_s, time.monotonic() + (self.timeout_s or math.inf))
+        if self._wait_end_s < self._timer_s:  # Otherwise the timer of an earlier wait serves this one too.
+            self._set_timer(self._wait_end_s)
         try:
-            await (self._waiter if self.timeout_s is None else asyncio.wait_for(self._waiter, self.timeout_s))
+            await self._waiter
         finally:
             self._waiter = None
 
+    def _set_timer(self, time_s: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        delay_s, self._timer_s = time_s - time.monotonic() + 0.001, time_s
+        self._timer = None if time_s == math.inf else self._loop.call_later(delay_s, self._check_timeout)
+
+    def _check_timeout(self) -> None:
+        is_waiting = self._waiter is not None and not self._waiter.done()
+        if is_late := is_waiting and time.monotonic() >= self._wait_end_s:
+            self._waiter.set_exception(TimeoutError())
+        self._set_timer(self._wait_end_s if is_waiting and not is_late else math.inf)
+
     def _finish_wait(self) -> None:
-        if self._waiter is None:
-            self._remove_reader()
-        elif not self._waiter.done():
+        if self._waiter is not None and not self._waiter.done():
             self._waiter.set_result(None)
 
     def _remove_reader(self) -> None:

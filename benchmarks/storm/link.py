@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import functools
+import math
 import random
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from urllib.parse import urlsplit
 
 from benchmarks.storm.connection import Connection
 from fedbandit.client.http.hedging import HedgedRequest, LinkTimes, Stage, order_spare_urls
+from fedbandit.client.sync.failover import ReturnSchedule
 
 
 @functools.cache
@@ -39,7 +41,14 @@ class Link:
         event_counts: Counter[str],
         lost_reply_probability: float = 0.0,
         is_hedging: bool = True,
+        find_slot_s: Callable[[float], float] | None = None,
     ) -> None:
+        """A held reply is processed only at `find_slot_s` of its arrival, which spreads the generator's work.
+
+        The servers see no difference, because a store sends nothing before that time.
+        """
+        self._find_slot_s = find_slot_s
+        self._requested_url, self._return_schedule, self._is_return_due = "", ReturnSchedule(), False
         self._hedge_urls = random_source.sample(replica_urls, len(replica_urls)) if is_hedging else []
         self._ca_certificate = ca_certificate
         self._random_source = random_source
@@ -62,10 +71,37 @@ class Link:
     async def post(
         self, url: str, request: bytes, timeout_s: float, is_held: bool = False, silence_timeout_s: float | None = None
     ) -> tuple[int, bytes]:
-        """Return the reply's status and body, or raise `OSError`. Call `close` before `url` changes.
+        """Return the reply's status and body, or raise `OSError`.
 
         `silence_timeout_s` bounds the wait for each heartbeat of a hold.
         """
+        if url != self._requested_url or self._is_return_due:
+            self.close()
+        self._requested_url = url
+        if is_held and self._kept is not None and not self._lost_reply_probability:
+            reply = await self._post_without_hedges(self._kept.connection, request, timeout_s, silence_timeout_s)
+        else:
+            reply = await self._post_with_hedges(url, request, timeout_s, is_held, silence_timeout_s)
+        self._is_return_due = self._return_schedule.record_reply(is_substitute=self.reply_url != url)
+        return reply
+
+    async def _post_without_hedges(
+        self, connection: Connection, request: bytes, timeout_s: float, silence_timeout_s: float | None
+    ) -> tuple[int, bytes]:
+        """`HedgedRequest` never hedges a held request once it is sent, and its task and timer would triple the cost."""
+        connection.timeout_s, connection.deadline_s = silence_timeout_s, time.monotonic() + timeout_s
+        connection.find_resume_s = self._find_slot_s
+        try:
+            return await connection.post(request)
+        except BaseException:
+            self.close()
+            raise
+        finally:
+            connection.deadline_s, connection.find_resume_s, self.received_s = math.inf, None, connection.received_s
+
+    async def _post_with_hedges(
+        self, url: str, request: bytes, timeout_s: float, is_held: bool, silence_timeout_s: float | None
+    ) -> tuple[int, bytes]:
         loop = asyncio.get_running_loop()
         outcome = loop.create_future()
 
@@ -121,6 +157,7 @@ class Link:
                 return await outcome
             finally:
                 timer.cancel()
+                hedged = check_timers = None  # The closures' cycles would otherwise need the garbage collector.
 
     async def _send_request(
         self, attempt: _Attempt, request: bytes, hedged: HedgedRequest, silence_timeout_s: float | None
