@@ -105,7 +105,7 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
             if held_ids and gateways:
                 links = combine_gateways(probe_replicas(AdminClient(chain.admin_config)))
                 hold_figures["held_counts_by_gateway"] = [each.held_count for each in links]
-            figures = _measure_storm(scenario, load, target.cluster, gateways, cpu_sets, generator_cpus)
+            figures = measure_storm(scenario, load, target.cluster, gateways, cpu_sets, generator_cpus)
         figures |= hold_figures
         figures["merged_count"] = 0
         if target.read_totals is not None:
@@ -118,7 +118,7 @@ def run_scenario(target_name: str, scenario: Scenario) -> dict[str, object]:
     return figures | {"cores_per_replica": len(cpu_sets[0]), "generator_core_count": len(generator_cpus)}
 
 
-def _measure_storm(
+def measure_storm(
     scenario: Scenario,
     load: Load,
     cluster: LocalCluster | None,

@@ -112,6 +112,11 @@ def get_body_length(scope: Scope) -> int | None:
     return None if "transfer-encoding" in headers else int(headers.get("content-length", "").lstrip("0") or 0)
 
 
+def get_next_batch_s() -> float:
+    """Return the monotonic time at which a worker handles its next batch."""
+    return get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S)
+
+
 class _Read(msgspec.Struct, gc=False):
     start_s: float
     length: int
@@ -192,8 +197,7 @@ class _Batcher:
             if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
                 return
             self._is_batch_scheduled = True
-        delay_s = get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S) - time.monotonic()
-        self._loop.call_later(delay_s, self._handle_batch)
+        self._loop.call_later(get_next_batch_s() - time.monotonic(), self._handle_batch)
         self._admission.update_limits(self._lag_meter.take_lag_s(time.monotonic()))
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())
