@@ -9,6 +9,7 @@ import functools
 import os
 import random
 import ssl
+import sys
 import tempfile
 import time
 from collections import deque
@@ -93,7 +94,9 @@ class _GatewayWorker:
 
     def _receive_response(self, requests: list[RelayedRequest], times_s: list[float], response: Response) -> None:
         now_s = time.time() + self._load.round_trip_s
-        if response.status != 200:
+        if response.status not in (200, 503):
+            sys.exit(f"a request got status {response.status}: {response.body!r}")
+        if response.status == 503:
             self._result.error_counts[str(response.status)] += 1
             self._continued.append((now_s + RETRY_DELAY_S, requests, times_s))
         elif len(requests) > 1:
@@ -127,6 +130,7 @@ def main(
     json_path: Path | None,
     **load_options,
 ) -> None:
+    enrolled_count = max(enrolled_count, store_count + WARM_UP_STORE_COUNT)
     cpus = sorted(os.sched_getaffinity(0))
     server_cpus, generator_cpus = cpus[:-generator_count], cpus[-generator_count:]
     is_divided = len(server_cpus) > 3 * worker_count

@@ -1,8 +1,8 @@
 """Times the phases of stores' requests inside the servers: `python -m benchmarks.storm.tracing`.
 
 `run DIRECTORY -- COMMAND` runs a benchmark, `fedbandit serve` or `fedbandit gateway` with the phases recorded in
-DIRECTORY, which costs about 2 µs for each request and process. `report DIRECTORY...` summarizes them. The means add up to
-the time in the servers. The rest of a store's time is the network and the wait for granian's threads.
+DIRECTORY, which costs about 2 µs for each request and process. `report DIRECTORY...` summarizes them. The means
+add up to the time in the servers. The rest of a store's time is the network and granian's threads.
 """
 
 import functools
