@@ -23,6 +23,14 @@ def record_campaign(directory: Path, duration_s: float, demo_options: tuple[str,
     record_demo(directory, duration_s, demo_options)
 
 
+@main.command("record-launch", context_settings={"ignore_unknown_options": True})
+@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("demo_options", nargs=-1, type=click.UNPROCESSED)
+def record_launch(directory: Path, demo_options: tuple[str, ...]) -> None:
+    """Record the first 30 s of the full run. The faults follow in the next 4 s."""
+    record_demo(directory, 34.0, ("--outage", "90", "92", *demo_options), is_launch=True)
+
+
 @main.command("show")
 @click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
 @click.option("--simulations", "simulation_count", default=0, show_default=True, help="Of the same campaign.")
@@ -34,6 +42,8 @@ def show_campaign(directory: Path, simulation_count: int) -> None:
         tables.list_requests(),
         tables.list_store_usage(),
         tables.list_phases(),
+        tables.list_upload_waits(),
+        tables.list_publications(),
         tables.list_regret(simulation_count),
     ):
         print_table(header, [[_format_cell(value) for value in row] for row in rows])

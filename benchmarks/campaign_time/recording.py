@@ -22,7 +22,7 @@ SAMPLE_INTERVAL_S = 1.0
 ROLES = {
     "estimator_process": "estimator",
     "comparators": "comparators",
-    "fedbandit demo": "demo",
+    "--real-time": "demo",
     "fedbandit fleet": "launchers",
     "bin/etcd": "etcd",
     "ingress": "ingress",
@@ -78,11 +78,12 @@ class MachineSampler:
         return totals_s
 
 
-def record_demo(directory: Path, duration_s: float, options: tuple[str, ...]) -> None:
+def record_demo(directory: Path, duration_s: float, options: tuple[str, ...], *, is_launch: bool = False) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     names = {"json": "result.json", "report": "report.html", "save-workload": "campaign.npz"}
     names["save-histories"] = "histories.msgpack"
-    command = [sys.executable, "-m", "fedbandit", "demo", "--real-time", f"--duration={duration_s}", *options]
+    module = ["benchmarks.campaign_time.launch_demo"] if is_launch else ["fedbandit", "demo"]
+    command = [sys.executable, "-m", *module, "--real-time", f"--duration={duration_s}", *options]
     command += [f"--{option}={directory / name}" for option, name in names.items()]
     lines, samples, is_finished = [(time.monotonic(), "Started.")], [], threading.Event()
     start_s, progress_count = math.inf, 0

@@ -1,6 +1,7 @@
 """The tables of a recorded campaign. Times are seconds since its start, and regret is per store."""
 
 import lzma
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import get_args
@@ -55,8 +56,7 @@ class CampaignTables:
         yield [self.result.leader_outage.start_s, "the leader is killed"]
 
     def find_useful_view_times_s(self) -> list[float]:
-        count = min(USEFUL_UPLOAD_COUNT, len(self.histories) // 3)
-        return self._find_model_times_s(self.upload_times_s[count] if count < len(self.upload_times_s) else np.inf)
+        return self._find_model_times_s(self._find_useful_upload_s())
 
     def list_phases(self) -> Table:
         """The last three columns describe the slowest 10% of the stores, and the row "all stores" the whole fleet."""
@@ -86,6 +86,36 @@ class CampaignTables:
             quantiles = _compute_quantiles(values, [0, 0.5, 0.9, 0.99, 1])
             is_slow = np.array(values) >= quantiles[2]
             yield [name, int(np.isfinite(values).sum()), *quantiles, *traits @ is_slow / max(is_slow.sum(), 1)]
+
+    def list_upload_waits(self) -> Table:
+        """For the stores whose uploads make up the first useful view: when each step of their first upload ended."""
+        rows = []
+        for history, timings in zip(self.histories, self.timings, strict=True):
+            if history.upload_intervals and history.upload_intervals[0][1] <= self._find_useful_upload_s():
+                row = [timings.milestones_s["first shared decision"], timings.milestones_s["first seal"]]
+                for path in (RESERVE_PATH, UPLOAD_PATH):
+                    exchange = next((each for each in timings.exchanges if each.path == path), None)
+                    row += [np.nan] * 2 if exchange is None else [exchange.start_s, exchange.end_s]
+                rows.append(np.diff([0.0, *row]))
+        yield ["s until", "mean", "50%", "90%"]
+        names = ("first shared decision", "seal", "reservation sent", "granted", "upload sent", "merged")
+        for name, waits_s in zip(names, np.transpose(rows), strict=False):
+            yield [name, np.nanmean(waits_s), *_compute_quantiles(waits_s, [0.5, 0.9])]
+
+    def list_publications(self) -> Table:
+        """Each model of the launch, when the replies with it reached the links, and when the stores applied it."""
+        times_s: dict[float, list[tuple[float, float]]] = defaultdict(list)
+        for timings in self.timings:
+            ends_s = [each.end_s for each in timings.exchanges if each.status == 200]
+            for estimated_s, time_s in {estimated_s: time_s for time_s, estimated_s in timings.models[::-1]}.items():
+                if estimated_s is not None and 0 < estimated_s < LAUNCH_S / 2:
+                    reply_s = max((end_s for end_s in ends_s if end_s <= time_s), default=np.nan)
+                    times_s[estimated_s].append((reply_s, time_s))
+        yield ["estimated", "uploads", "stores", "first reply", "50%", "applied 50%", "90%"]
+        for estimated_s, pairs in sorted(times_s.items()):
+            replies_s, applied_s = zip(*pairs, strict=True)
+            quantiles = _compute_quantiles(replies_s, [0, 0.5]) + _compute_quantiles(applied_s, [0.5, 0.9])
+            yield [estimated_s, int(np.searchsorted(self.upload_times_s, estimated_s)), len(pairs), *quantiles]
 
     def list_requests(self) -> Table:
         yield ["ms", "count", "failed", "50%", "99%", "slowest"]
@@ -163,6 +193,10 @@ class CampaignTables:
         )
         yield ["s", *columns]
         yield from map(list, zip(times_s, *columns.values(), strict=True))
+
+    def _find_useful_upload_s(self) -> float:
+        count = min(USEFUL_UPLOAD_COUNT, len(self.histories) // 3)
+        return self.upload_times_s[count] if count < len(self.upload_times_s) else np.inf
 
     def _find_model_times_s(self, min_estimated_s: float) -> list[float]:
         return [
