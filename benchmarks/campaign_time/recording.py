@@ -3,17 +3,22 @@
 import contextlib
 import lzma
 import math
+import os
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections import Counter
+from datetime import datetime
 from pathlib import Path
 
 import click
 import msgspec
 import psutil
 
+from fedbandit.coordinator.estimates.publisher import PUBLICATION_MESSAGE
+from fedbandit.server.local_cluster import LOG_FILE_NAME
 from fedbandit.simulation.demo.process_tree import ProcessTree
 from fedbandit.simulation.demo.run import PROGRESS_LINE_COUNT
 
@@ -31,12 +36,34 @@ ROLES = {
 """By the first key that a process's command line contains. `cores` includes the replicas' other processes."""
 
 
+class Publication(msgspec.Struct, frozen=True):
+    """A line of the leader's log. A model's own time is logged time, which lags by up to a second."""
+
+    time: datetime
+    logged_time_s: float
+    merged_count: int
+    duration_s: float
+    cpu_time_s: float
+
+
 class Recording(msgspec.Struct):
     """Times are seconds since the start of the campaign."""
 
     lines: list[tuple[float, str]]
     samples: list[dict[str, float]]
     """Cumulative counters, `time_s` and `used_bytes`."""
+    publications: list[Publication]
+    start_unix_s: float
+
+
+def read_publications(directory: Path) -> set[Publication]:
+    publications = set()
+    with contextlib.suppress(FileNotFoundError):  # The demo deletes its directory at the end.
+        for path in directory.glob(f"fedbandit-demo-*/cluster/*/{LOG_FILE_NAME}"):
+            lines = path.read_bytes().split(b"\n")[:-1]
+            lines = [line for line in lines if PUBLICATION_MESSAGE.encode() in line]
+            publications |= {msgspec.json.decode(line, type=Publication) for line in lines}
+    return publications
 
 
 class MachineSampler:
@@ -87,12 +114,19 @@ def record_demo(directory: Path, duration_s: float, options: tuple[str, ...], *,
     command += [f"--{option}={directory / name}" for option, name in names.items()]
     lines, samples, is_finished = [(time.monotonic(), "Started.")], [], threading.Event()
     start_s, progress_count = math.inf, 0
+    publications: set[Publication] = set()
 
     def sample_machine(sampler: MachineSampler) -> None:
         while not is_finished.wait(SAMPLE_INTERVAL_S):
             samples.append(sampler.take_sample())
+            publications.update(read_publications(Path(work_directory)))
 
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with (
+        tempfile.TemporaryDirectory() as work_directory,
+        subprocess.Popen(
+            command, stdout=subprocess.PIPE, text=True, env=os.environ | {"TMPDIR": work_directory}
+        ) as process,
+    ):
         threading.Thread(target=sample_machine, args=(MachineSampler(process.pid),), daemon=True).start()
         for line in process.stdout:
             click.echo(line, nl=False, err=True)
@@ -105,6 +139,8 @@ def record_demo(directory: Path, duration_s: float, options: tuple[str, ...], *,
     recording = Recording(
         [(time_s - start_s, line) for time_s, line in lines],
         [sample | {"time_s": sample["time_s"] - start_s} for sample in samples],
+        sorted(publications, key=lambda each: each.time),
+        start_s + time.time() - time.monotonic(),
     )
     (directory / "recording.json").write_bytes(msgspec.json.encode(recording))
     if process.returncode:

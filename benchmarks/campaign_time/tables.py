@@ -1,7 +1,6 @@
 """The tables of a recorded campaign. Times are seconds since its start, and regret is per store."""
 
 import lzma
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import get_args
@@ -21,6 +20,8 @@ from fedbandit.simulation.workload import load_workload
 TIMES_S = (0, 5, 10, 15, 20, 25, 30, 45, 60, 120, 180, 270, 280, 300, 450, 600, 900)
 USEFUL_UPLOAD_COUNT = 1_000
 """A model from so many increments about halves the regret per second. A small fleet needs a third of its stores."""
+MAX_ERROR_S = 0.4
+"""Of `Recording.start_unix_s`. Two models are at least a second apart."""
 Table = Iterator[list[object]]
 """The first row is the header."""
 
@@ -56,7 +57,9 @@ class CampaignTables:
         yield [self.result.leader_outage.start_s, "the leader is killed"]
 
     def find_useful_view_times_s(self) -> list[float]:
-        return self._find_model_times_s(self._find_useful_upload_s())
+        min_count = self._get_useful_upload_count()
+        times_s = (each.logged_time_s for each in self.recording.publications if each.merged_count >= min_count)
+        return self._find_model_times_s(min(times_s, default=np.inf) - self.recording.start_unix_s - MAX_ERROR_S)
 
     def list_phases(self) -> Table:
         """The last three columns describe the slowest 10% of the stores, and the row "all stores" the whole fleet."""
@@ -103,19 +106,20 @@ class CampaignTables:
             yield [name, np.nanmean(waits_s), *_compute_quantiles(waits_s, [0.5, 0.9])]
 
     def list_publications(self) -> Table:
-        """Each model of the launch, when the replies with it reached the links, and when the stores applied it."""
-        times_s: dict[float, list[tuple[float, float]]] = defaultdict(list)
-        for timings in self.timings:
-            ends_s = [each.end_s for each in timings.exchanges if each.status == 200]
-            for estimated_s, time_s in {estimated_s: time_s for time_s, estimated_s in timings.models[::-1]}.items():
-                if estimated_s is not None and 0 < estimated_s < LAUNCH_S / 2:
-                    reply_s = max((end_s for end_s in ends_s if end_s <= time_s), default=np.nan)
-                    times_s[estimated_s].append((reply_s, time_s))
-        yield ["estimated", "uploads", "stores", "first reply", "50%", "applied 50%", "90%"]
-        for estimated_s, pairs in sorted(times_s.items()):
-            replies_s, applied_s = zip(*pairs, strict=True)
+        """Each model of the launch: its run, when the replies with it left, and when the stores applied it."""
+        yield ["run", "increments", "CPU s", "logged", "stores", "first reply", "50%", "applied 50%", "90%"]
+        for each in self.recording.publications:
+            logged_s = each.time.timestamp() - self.recording.start_unix_s
+            if not 0 < logged_s < LAUNCH_S / 2:
+                continue
+            model_s, replies_s, applied_s = each.logged_time_s - self.recording.start_unix_s, [], []
+            for timings in self.timings:
+                times_s = (s for s, estimated_s in timings.models if abs((estimated_s or 0) - model_s) < MAX_ERROR_S)
+                if np.isfinite(time_s := _find_first(times_s)):
+                    applied_s.append(time_s)
+                    replies_s.append(max(reply.end_s for reply in timings.exchanges if reply.end_s <= time_s))
             quantiles = _compute_quantiles(replies_s, [0, 0.5]) + _compute_quantiles(applied_s, [0.5, 0.9])
-            yield [estimated_s, int(np.searchsorted(self.upload_times_s, estimated_s)), len(pairs), *quantiles]
+            yield [logged_s - each.duration_s, each.merged_count, each.cpu_time_s, logged_s, len(applied_s), *quantiles]
 
     def list_requests(self) -> Table:
         yield ["ms", "count", "failed", "50%", "99%", "slowest"]
@@ -195,8 +199,11 @@ class CampaignTables:
         yield from map(list, zip(times_s, *columns.values(), strict=True))
 
     def _find_useful_upload_s(self) -> float:
-        count = min(USEFUL_UPLOAD_COUNT, len(self.histories) // 3)
+        count = self._get_useful_upload_count()
         return self.upload_times_s[count] if count < len(self.upload_times_s) else np.inf
+
+    def _get_useful_upload_count(self) -> int:
+        return min(USEFUL_UPLOAD_COUNT, len(self.histories) // 3)
 
     def _find_model_times_s(self, min_estimated_s: float) -> list[float]:
         return [

@@ -23,6 +23,7 @@ from fedbandit.server.children import run_child
 logger = logging.getLogger(__name__)
 
 ESTIMATOR_NAME = "fedbandit.coordinator.estimates.estimator_process:run_estimator"
+PUBLICATION_MESSAGE = "published a model"
 ACTIVE_INTERVAL_MS = 1_000
 BACKLOG_INTERVAL_MS = 5_000
 IDLE_INTERVAL_MS = 60_000
@@ -95,6 +96,13 @@ async def _report_failure(group_commit: GroupCommit[CoordinatorMachine], message
             await group_commit.commit(ReportEstimatorFailure(message))
 
 
+def _log_publication(result: EstimationResult, duration_s: float) -> None:
+    if result.command.segments is not None:
+        basis, times_s = result.command.basis, {"duration_s": duration_s, "cpu_time_s": result.cpu_time_s}
+        fields = {"logged_time_s": basis.time_ms / 1000, "merged_count": basis.merged_count}
+        logger.info(PUBLICATION_MESSAGE, extra={"fields": fields | {key: round(s, 3) for key, s in times_s.items()}})
+
+
 async def _wait_for_jobs(jobs: asyncio.Task[None], channel: Channel) -> None:
     """Raise if `channel` closes first. A `TaskGroup` would drop a cancellation that coincides with that error."""
     closing = asyncio.create_task(channel.closed.wait())
@@ -130,7 +138,7 @@ async def _run_jobs(
             pass
         if get_generation() != generation:
             return
-        job = builder.build_job(machine.state)
+        start_s, job = time.monotonic(), builder.build_job(machine.state)
         async with asyncio.timeout(JOB_TIMEOUT_S):
             await channel.send_with_attachment(job.replace_rows(b""), job.evidence.new_rows)
         del job
@@ -144,6 +152,7 @@ async def _run_jobs(
         if get_generation() == generation:
             with contextlib.suppress(LogUnavailableError):
                 await group_commit.commit(result.command)
+                _log_publication(result, time.monotonic() - start_s)
         logged_bytes = len(encode_message(result.command))
         delay_s = max(result.cpu_time_s * (1 / MAX_DUTY_CYCLE - 1), logged_bytes / MAX_LOGGED_BYTES_PER_S)
         await asyncio.sleep(min(delay_s, MAX_JOB_DELAY_S))
