@@ -1,5 +1,6 @@
 """A store of the holdout ignores what it has learned, and shares nothing."""
 
+import random
 from collections import Counter
 
 import pytest
@@ -61,8 +62,29 @@ def test_fixed_policy_serves_another_offer_only_to_a_customer_who_is_not_eligibl
     set_holdout(store, (STORE_ID,), ("cheese",))
     assert count_offers(store, 100) == {"cheese": 100}
     assert count_offers(store, 100, eligible_offer_ids=["bread"]) == {"bread": 100}
-    assert store.client.get_ranking()[0].offer_id == "cheese"
+    assert count_offers(store, 100, eligible_offer_ids=["other"]) == {None: 100}
+    rankings = {store.skip_time(601) or tuple(each.offer_id for each in store.client.get_ranking()) for _ in range(30)}
+    assert rankings == {("cheese", "apple", "bread"), ("cheese", "bread", "apple")}
     assert [each.offer_id == "cheese" for each in store.client.select_offers(2)] == [True, False]
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("seed", range(10))
+def test_holdout_serves_the_other_offers_exactly_while_no_fixed_offer_is_active(tmp_path, seed, is_offline):
+    """The checkouts are in the middle of each step, and the schedules' limits between the steps."""
+    source, store, step_s = random.Random(seed), Store(Coordinator(ManualClock()), tmp_path), 700
+    first_s = store.clock.true_s + step_s / 2
+    schedules = {offer_id: range(*sorted(source.sample(range(-3, 18), 2))) for offer_id in ("apple", "cheese")}
+    store.coordinator.apply_change(SetHoldout((STORE_ID,), tuple(schedules)))
+    for offer_id, steps in schedules.items():
+        offer = Offer(offer_id, start_s=first_s + step_s * steps.start, end_s=first_s + step_s * steps.stop)
+        store.coordinator.apply_change(UpsertOffers((offer,)))
+    with store.client:
+        for step in range(20):
+            store.skip_time(step_s)
+            store.link.is_down = is_offline
+            expected = {offer_id for offer_id, steps in schedules.items() if step in steps} or {"bread"}
+            assert count_offers(store, 40).keys() == expected
 
 
 @pytest.mark.parametrize("cap_name", ["print_cap", "redemption_cap"])
