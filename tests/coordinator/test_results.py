@@ -22,6 +22,9 @@ from fedbandit.coordinator.results.records import Results
 from fedbandit.coordinator.results.released import OfferBasis, OfferSummary, RecordEstimates
 from fedbandit.coordinator.state.commands import PublishEstimates, Tick
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, view_rows
+from fedbandit.learning import constants
+from fedbandit.learning.estimation.mix_record import MixRecord
+from fedbandit.learning.estimation.summary import INTERVAL_SD
 from fedbandit.protocol.catalogue import Offer
 from fedbandit.protocol.errors import InputError
 from fedbandit.protocol.refusals import RefusedError
@@ -146,15 +149,26 @@ def test_valuable_offer_without_evidence_makes_no_gain_negative():
     assert chain.get_estimates()["cocoa"].rate is None and gain.gain_lower < gain.gain and gain.gain > 0
 
 
+def get_limits(estimate):
+    return estimate.rate_lower, estimate.rate_upper
+
+
 def test_offer_that_returns_with_a_new_start_is_less_certain_than_one_that_was_not_measured():
     chain = Chain(60)
     for _ in range(3):
         chain.run_day()
     chain.wait_days(40)
-    expected = chain.get_estimates()["tea"]
+    expected, unchanged = (chain.get_estimates()[offer_id] for offer_id in ("tea", "coffee"))
     chain.apply_change(changes.UpsertOffers((Offer("tea", start_s=chain.time_s),)))
     chain.run_estimator()
     tea = chain.get_estimates()["tea"]
+    # The squared log error grows by that of one jump, and the lognormal mean by the variance between runs.
+    log_error = np.hypot(
+        np.log(expected.rate / expected.rate_lower), INTERVAL_SD * np.sqrt(constants.STORE.jump_variance)
+    )
+    assert np.log(tea.rate / tea.rate_lower) == pytest.approx(log_error, rel=0.02)
+    assert tea.rate == pytest.approx(expected.rate * np.exp(constants.RETURN_VARIANCE / 2), rel=0.02)
+    assert get_limits(chain.get_estimates()["coffee"]) == pytest.approx(get_limits(unchanged), rel=0.02)
     assert tea.rate_lower < expected.rate_lower and tea.rate_upper >= expected.rate_upper
     assert tea.rate_upper / tea.rate_lower < 2 * expected.rate_upper / expected.rate_lower
 
@@ -172,6 +186,24 @@ def test_record_of_a_campaign_has_only_its_own_evidence(store_count, keeps_start
     assert tea.rate is None if not store_count else tea.rate is None or tea.rate_lower < 0.04 < tea.rate_upper
     assert store_count < 100 or tea.rate == pytest.approx(0.04, rel=0.5)
     assert chain.get_estimates(campaign=1)["tea"].rate == pytest.approx(0.3, rel=0.1)
+
+
+@pytest.mark.parametrize("cluster_version", [5, 6])
+def test_new_leader_has_the_rates_of_all_customers_after_the_keyless_rows_are_evicted(cluster_version):
+    """Before the finalization, the log has nothing that release 0.4.0 cannot read."""
+    chain = Chain(60)
+    chain.state.cluster_version = cluster_version
+    chain.add_rows(0, {key: rate / 2 for key, rate in RATES.items()})
+    view_rows(chain.state.evidence)["keyless_share"] = 0.6
+    keyless_bytes = len(chain.state.evidence)
+    chain.add_rows(0, RATES, hour=14)
+    chain.run_day()
+    chain.run_day()
+    del chain.state.evidence[: 3 * keyless_bytes]
+    chain.run_day()
+    tea = chain.get_estimates()["tea"]
+    assert tea.rate == pytest.approx(0.15 if cluster_version == 6 else 0.3, rel=0.15) and tea.rate_lower < 0.15
+    assert (chain.state.mix_record == MixRecord()) == (cluster_version == 5)
 
 
 def test_value_per_checkout_and_gain_count_only_the_eligible_customers():

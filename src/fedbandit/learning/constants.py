@@ -98,8 +98,11 @@ LARGE_CHAIN_SIZE = 3000.0  # A chain of this many stores takes over half of the 
 CUSTOMER_DAYS = 5.0  # A store's customers with a key, in days of its checkouts. A customer comes about weekly.
 SPENDABLE_SHARE = 0.6  # Of those customers. The others come too rarely to fill a run.
 SELECTION_POWER = 0.1  # The unspent customers' rate may differ from that of all by their share to this power.
-KEYLESS_CHECKOUT_SHARE = 0.3  # Where no row shows it.
+KEYLESS_CHECKOUT_SHARE = 0.3  # Of a typical store.
+UNKNOWN_KEYLESS_SHARE = 0.75  # What the intervals allow for if no row has ever shown it.
 KEY_SLOPE_SDS = (0.15, 1.2)  # Of a log rate's slope in the share of customers with a key. Both are equally likely.
+OFFER_SLOPE_SDS = (0.1, 0.3, 0.6, 1.1, 2.0)  # Of that slope between the offers of one chain,
+OFFER_SLOPE_PROBABILITIES = (0.65, 0.2, 0.09, 0.04, 0.02)  # and their prior probabilities.
 DEPLETION_PRICE_PER_DAY = 0.025  # What a spent customer costs later runs, over the best revenue, per day that is left.
 
 # Panels and plans.

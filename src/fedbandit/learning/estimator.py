@@ -14,6 +14,7 @@ from fedbandit.learning.estimation import match_levels
 from fedbandit.learning.estimation.delays import fit_view_delays
 from fedbandit.learning.estimation.evidence import ChainDescription, EvidenceTable
 from fedbandit.learning.estimation.fit import Fit, fit_chain
+from fedbandit.learning.estimation.mix_record import MixRecord, update_record
 from fedbandit.learning.estimation.rows import prepare_table, select_offers
 from fedbandit.learning.estimation.structure import compute_search_share
 from fedbandit.learning.estimation.summary import RateSummary, summarize_rates
@@ -31,6 +32,7 @@ class Estimate:
     fit: Fit
     request: Request
     cohort_rules: list[CohortRule]
+    mix_record: MixRecord
 
 
 def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit | None) -> Estimate | None:
@@ -54,7 +56,10 @@ def estimate_models(table: EvidenceTable, chain: ChainDescription, previous: Fit
         SegmentModel(numbers, prior.select_offers(current), demands + level_demands, interval_s) for prior in priors
     ]
     request = request._replace(demands=demands, resolved_share=request.resolved_share[current])
-    return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models))
+    shares = prepared.share_record
+    current_mix = MixRecord(shares.store_shares, shares.cohort_shares, fit.mix.statistics, fit.mix.offers.statistics)
+    mix_record = update_record(chain.mix_record, current_mix)
+    return Estimate(models, fit, request, [SINGLE_STORE_RULE] * len(models), mix_record)
 
 
 def _add_levels(fit: Fit, table: EvidenceTable, chain: ChainDescription, previous: Fit | None) -> Fit:

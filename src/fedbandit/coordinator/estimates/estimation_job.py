@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from fedbandit.coordinator.estimates.evidence_copy import EvidenceSender, EvidenceUpdate
 from fedbandit.coordinator.results.inputs import InputBuilder, ResultsInput
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.commands import EstimationBasis, PublishEstimates
+from fedbandit.coordinator.state.commands import EstimationBasis, PublishEstimates, PublishEstimatesWithMix
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.learning.estimation.mix_record import MixRecord
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
 
 BUDGET_SAMPLE_SIZE = 1_000
@@ -50,13 +51,15 @@ class EstimationJob(msgspec.Struct, frozen=True):
     """Of the last logged run."""
     publication_bucket_full_s: float
     served_shares: dict[str, ServedShares] = {}
+    mix_record: MixRecord | None = None
+    """None before cluster version 6, which cannot log it."""
 
     def replace_rows(self, new_rows: bytes) -> Self:
         return replace(self, evidence=replace(self.evidence, new_rows=new_rows))
 
 
 class EstimationResult(msgspec.Struct, frozen=True):
-    command: PublishEstimates
+    command: PublishEstimates | PublishEstimatesWithMix
     cpu_time_s: float
 
 
@@ -95,6 +98,7 @@ class JobBuilder:
             state.estimation_basis,
             state.publication_bucket_full_s,
             served_shares=state.get_served_shares(),
+            mix_record=state.mix_record if state.cluster_version >= 6 else None,
         )
 
 

@@ -4,6 +4,7 @@ import socket
 import time
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from fedbandit.coordinator.estimates.estimation_job import EstimationJob, EstimationResult
@@ -14,12 +15,14 @@ from fedbandit.coordinator.results.recorder import ResultRecorder
 from fedbandit.coordinator.state.commands import (
     EstimationBasis,
     PublishEstimates,
+    PublishEstimatesWithMix,
     SegmentEstimates,
 )
 from fedbandit.learning.estimation.evidence import (
     ChainDescription,
 )
 from fedbandit.learning.estimation.fit import Fit
+from fedbandit.learning.estimation.mix_record import MixRecord
 from fedbandit.learning.estimator import estimate_models, summarize_estimate
 from fedbandit.learning.view.demand import compute_store_key
 from fedbandit.learning.view.model import decode_model, encode_model
@@ -34,6 +37,7 @@ class JobRunner:
         self._evidence = EvidenceCopy()
         self._segment_names: list[str] = []
         self._fit: Fit | None = None
+        self._mix_record = MixRecord()
         self._store_keys = np.zeros(0, np.uint64)
         self._publication = PublicationPolicy()
         self._recorder = ResultRecorder()
@@ -52,6 +56,8 @@ class JobRunner:
         self._change_count = job.basis.change_count
         new_keys = np.fromiter(map(compute_store_key, job.new_store_ids), np.uint64)
         self._store_keys = np.concatenate([self._store_keys, new_keys])
+        if job.mix_record is not None and job.mix_record != MixRecord():
+            self._mix_record = job.mix_record
         chain = ChainDescription(
             now_s=job.basis.time_ms / 1000,
             catalogue=self._retired_offers.extend_catalogue(job.catalogue, job.results),
@@ -64,6 +70,7 @@ class JobRunner:
             segment_names=tuple(names),
             past_segment_limits=job.past_segment_limits,
             served_shares=job.served_shares,
+            mix_record=self._mix_record,
             connected_spans_s=np.frombuffer(job.connected_spans_s).reshape(-1, 2) if job.connected_spans_s else None,
         )
         # A deposed leader's model can have taken the expected revision.
@@ -71,7 +78,7 @@ class JobRunner:
             self._publication.resume_from_log(job.previous_basis.change_count, job.publication_bucket_full_s)
         segments, table = None, convert_rows(rows)
         if estimate := estimate_models(table, chain, self._fit):
-            self._fit = estimate.fit
+            self._fit, self._mix_record = estimate.fit, estimate.mix_record
             if self._publication.accept_models(estimate.models, job.basis.change_count, len(table)):
                 segments = tuple(
                     map(SegmentEstimates, names, map(encode_model, estimate.models), estimate.cohort_rules)
@@ -85,6 +92,8 @@ class JobRunner:
         command = PublishEstimates(
             job.previous_revision, job.basis, segments, bucket_full_s=self._publication.bucket_full_s, results=results
         )
+        if job.mix_record not in (None, self._mix_record):
+            command = PublishEstimatesWithMix(**msgspec.structs.asdict(command), mix_record=self._mix_record)
         return EstimationResult(command, time.process_time() - start_s)
 
 

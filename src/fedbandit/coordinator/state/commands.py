@@ -16,6 +16,7 @@ from fedbandit.coordinator.results.records import ResultsUpdate
 from fedbandit.coordinator.results.released import OfferSummary, RecordEstimates
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
+from fedbandit.learning.estimation.mix_record import MixRecord
 from fedbandit.protocol.own_budget import OwnBudget
 from fedbandit.protocol.sequence_ranges import SequenceRanges
 from fedbandit.protocol.view import TotalsRow, extract_released_model
@@ -181,6 +182,12 @@ class PublishEstimates(LoggedCommand, frozen=True, tag=9):
     bucket_full_s: float = 0.0
     """That of `PublicationPolicy`, after `segments`."""
     results: ResultsUpdate | None = None
+
+
+class PublishEstimatesWithMix(PublishEstimates, frozen=True, tag=48):
+    """From cluster version 6 on, it also replaces `CoordinatorState.mix_record`."""
+
+    mix_record: MixRecord = MixRecord()
 
 
 class ReportEstimatorFailure(LoggedCommand, frozen=True, tag=20):
@@ -387,6 +394,7 @@ Command = (
     | Tick
     | ReportContacts
     | PublishEstimates
+    | PublishEstimatesWithMix
     | ApplyChange
     | CloseCohorts
     | MergeCohorts

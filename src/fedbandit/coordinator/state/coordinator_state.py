@@ -28,6 +28,7 @@ from fedbandit.coordinator.state.served_shares import StoreIndex
 from fedbandit.coordinator.state.store_catalogues import CatalogueEncoder, StoreCatalogue
 from fedbandit.coordinator.users.records import Session, UserRecord
 from fedbandit.learning.demand.cohorts import SINGLE_STORE_RULE, CohortRule
+from fedbandit.learning.estimation.mix_record import MixRecord
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.messages import Ledger
@@ -283,6 +284,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
     """By replica name, the `change_position` that its copy of the settings has reached."""
     estimates_revision: int = 0
     estimation_basis: EstimationBasis = EstimationBasis()
+    mix_record: MixRecord = MixRecord()
     results: Results = Results()
     offer_summaries: dict[int, OfferSummary] = {}
     """By offer number. It and `history` come from log formats 3 and 4, and are empty once `results` includes them."""

@@ -31,6 +31,7 @@ from fedbandit.coordinator.state.commands import (
     Merge,
     MergeBlock,
     PublishEstimates,
+    PublishEstimatesWithMix,
     PublishReleasedEstimates,
     ReportContacts,
     ReportEstimatorFailure,
@@ -169,6 +170,8 @@ def _apply_estimates(state: CoordinatorState, command: PublishEstimates) -> None
         return
     state.estimation_basis = command.basis
     state.offer_summaries = state.offer_summaries | command.summaries
+    if isinstance(command, PublishEstimatesWithMix):
+        state.mix_record = command.mix_record
     if command.results is not None:
         apply_results_update(state, command.results)
         archive_retired_offers(state)

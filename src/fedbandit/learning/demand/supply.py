@@ -156,7 +156,7 @@ def _measure_stores(prepared: PreparedTable, chain: ChainDescription) -> tuple[f
 
     The rows of offers that have left the fit count too, or each new set of offers would be a launch.
     """
-    table, offers, rows = prepared
+    table, offers, rows = prepared.table, prepared.offers, prepared.rows
     is_past = (table["store_index"] >= 0) & ~np.isin(table["offer_number"], offers.numbers)
     is_past &= table["time_s"] >= chain.catalogue.campaign_start_s
     is_trusted = (rows.trust > 0.3) & (rows.stores >= 0)

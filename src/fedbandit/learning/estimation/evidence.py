@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedbandit.learning.arrays import FloatArray, IntArray
+from fedbandit.learning.estimation.mix_record import MixRecord
 from fedbandit.learning.view.demand import KeyArray
 from fedbandit.protocol.catalogue import Catalogue, SegmentLimit, ServedShares
 
@@ -71,6 +72,7 @@ class ChainDescription:
             Both are infinite for one that never counts. None if the chain has always had `store_count` stores.
         past_segment_limits: By offer number, its earlier limits, oldest first.
         served_shares: By offer ID, for the offers that are limited to tags or store IDs.
+        mix_record: `Estimate.mix_record` of the last estimate.
     """
 
     now_s: float
@@ -85,6 +87,7 @@ class ChainDescription:
     past_segment_limits: dict[int, tuple[SegmentLimit, ...]] = field(default_factory=dict)
     budget_period_s: float = np.inf
     served_shares: dict[str, ServedShares] = field(default_factory=dict)
+    mix_record: MixRecord = field(default_factory=MixRecord)
 
     @property
     def store_count(self) -> int:

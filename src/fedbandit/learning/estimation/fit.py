@@ -10,18 +10,20 @@ from typing import NamedTuple
 import numpy as np
 
 from fedbandit.learning import constants
-from fedbandit.learning.arrays import FloatArray, IndexArray, find_largest, sum_by_index
+from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, find_largest, sum_by_index
 from fedbandit.learning.demand_history import DemandHistory
 from fedbandit.learning.estimation import cycles as cycle_fit
 from fedbandit.learning.estimation import eligibility
 from fedbandit.learning.estimation.availability import NO_AVAILABILITY, Availability, fit_availability
-from fedbandit.learning.estimation.customer_mix import CustomerMix, MixRows, fit_customer_mix
+from fedbandit.learning.estimation.customer_mix import CustomerMix, MixRows, create_customer_mix, fit_customer_mix
 from fedbandit.learning.estimation.cycles import Cycles
 from fedbandit.learning.estimation.delays import Delays, create_delays, fit_delays
 from fedbandit.learning.estimation.eligibility import Eligibility
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription
 from fedbandit.learning.estimation.match_levels import LevelFit
 from fedbandit.learning.estimation.misfit import Predictions, limit_misfit, limit_patterns
+from fedbandit.learning.estimation.mix_record import MixRecord
+from fedbandit.learning.estimation.offer_slopes import OfferSlopes, find_age_bins
 from fedbandit.learning.estimation.paths import (
     Counts,
     Paths,
@@ -46,6 +48,8 @@ MAX_SHARE_CHANGE = 0.15
 """Of an offer's reported shares, over the sum of the old and the new ones. A larger change ends the warm start."""
 MAX_MIX_CHANGE = 0.2
 """Of a row's log factor for its customers. After a larger change, the fit is repeated."""
+_MIN_CONTRAST_SHARE = 4 * constants.FAULTY_ROW_SHARE
+"""Of an offer's rows. Faulty stores are a minority among this many."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,6 +60,7 @@ class Fit:
     cycles: Cycles
     eligibility: Eligibility
     delays: Delays
+    mix: CustomerMix
     refit_time_s: float = -np.inf
     refit_row_count: int = 0
     delay_row_counts: tuple[int, int] = (-1, -1)
@@ -66,7 +71,6 @@ class Fit:
     """None while no store is known to pass match levels."""
     return_bins: IndexArray = field(default_factory=lambda: np.zeros(0, np.intp))
     """By offer, the first time bin of its latest run or campaign if it has earlier rows, and otherwise 0."""
-    mix: CustomerMix = CustomerMix()  # noqa: RUF009
     demand_history: DemandHistory = field(default_factory=DemandHistory)
     availability: Availability = NO_AVAILABILITY
     """Of the rows of the last fit."""
@@ -84,6 +88,8 @@ class Fit:
 
 def fit_chain(rows: Rows, offers: Offers, chain: ChainDescription, previous: Fit | None) -> Fit:
     start = start_fit(offers, len(chain.segment_store_counts), chain.now_s, previous)
+    if previous is None:
+        start = replace(start, mix=create_customer_mix(len(offers.numbers), chain.mix_record))
     if not len(rows.trust):
         return replace(start, delays=create_delays(offers), delay_row_counts=(-1, -1))
     fit = _continue_fit(rows, start, chain)
@@ -122,16 +128,16 @@ def _continue_fit(rows: Rows, fit: Fit, chain: ChainDescription) -> Fit:
             # The walks and the slow parts have explained what are now delays, so all of them start again.
             fit, is_cold, is_refit_due = _restart_fit(fit, bin_start_s, now_s), True, True
     fit = replace(fit, row_weights=availability.weights * fit.delays.compute_row_weights(rows, fit.row_shares))
+    contrasts = _find_contrasts(rows, offer_count, chain.store_count)
     for refits_slow_parts in COLD_PASSES if is_cold else (is_refit_due,):
         weighted = weigh_rows(rows, time_bins, fit, chain.store_count)
         if refits_slow_parts:
             fit = _refit_slow_parts(rows, weighted, fit, chain)
             fit = replace(fit, refit_time_s=now_s, refit_row_count=row_count)
             weighted = weigh_rows(rows, time_bins, fit, chain.store_count)
-        mix = _fit_mix(rows, time_bins, weighted, fit, chain)
-        weighted = weighted._replace(
-            expected=weighted.expected * np.exp((mix.slope - fit.mix.slope) * rows.keyless_gaps)
-        )
+        mix = _fit_mix(rows, time_bins, weighted, contrasts, fit, chain)
+        changes = (mix.slopes - fit.mix.slopes)[rows.offers]
+        weighted = weighted._replace(expected=weighted.expected * np.exp(changes * rows.keyless_gaps))
         fit = replace(fit, mix=mix, paths=_fit_means(rows, time_bins, weighted, fit, now_s, is_refit_due))
     return fit
 
@@ -146,7 +152,7 @@ def _find_return_bins(rows: Rows, offers: Offers, paths: Paths, now_s: float) ->
 def refit_delays(rows: Rows, fit: Fit, now_s: float) -> Delays:
     shares, _ = eligibility.predict_row_shares(fit.availability.scale_rows(rows), fit.eligibility)
     rows = rows._replace(trust=rows.trust * fit.availability.weights)
-    shares *= fit.availability.ratios * fit.mix.compute_factors(rows.keyless_gaps)
+    shares *= fit.availability.ratios * fit.mix.compute_factors(rows.offers, rows.keyless_gaps)
     return fit_delays(rows, fit.offers, shares, now_s)
 
 
@@ -180,6 +186,7 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
         cycle_fit.create_cycles(count),
         Eligibility(np.ones((segment_count, count)), np.zeros(count), np.ones(count)),
         create_delays(offers),
+        create_customer_mix(count, MixRecord()),
     )
     if previous is None:
         return fit
@@ -227,8 +234,8 @@ def start_fit(offers: Offers, segment_count: int, now_s: float, previous: Fit | 
             panel_sizes=carry_over(previous.delays.panel_sizes, fit.delays.panel_sizes),
             curves=carry_over(previous.delays.curves.transpose(0, 2, 1), 0.0).transpose(0, 2, 1),
         ),
+        previous.mix._replace(offers=OfferSlopes(carry_over(previous.mix.offers.means, 0.0), fit.mix.offers.variances)),
         refit_row_count=previous.refit_row_count,
-        mix=previous.mix,
         demand_history=previous.demand_history,
     )
 
@@ -264,7 +271,7 @@ def weigh_rows(rows: Rows, time_bins: IndexArray, fit: Fit, store_count: int) ->
     eligible_shares *= fit.availability.ratios
     eligibility_variance += fit.availability.relative_variance
     rate = np.exp(log_rate) * cycle_factor * eligible_shares * fit.row_shares
-    rate *= fit.mix.compute_factors(rows.keyless_gaps)
+    rate *= fit.mix.compute_factors(rows.offers, rows.keyless_gaps)
     expected, dispersion = rate * rows.decisions + 1e-9, np.maximum(1 - rate, constants.STORE.min_dispersion)
     spread = (structure.spread + structure.zero_probability / (1 - structure.zero_probability))[
         offers
@@ -318,21 +325,57 @@ def weigh_rows(rows: Rows, time_bins: IndexArray, fit: Fit, store_count: int) ->
     )
 
 
-def _fit_mix(
-    rows: Rows, time_bins: IndexArray, weighted: WeightedRows, fit: Fit, chain: ChainDescription
-) -> CustomerMix:
-    """Faulty stores must not be the only ones with either kind of customers."""
-    gaps, paths = rows.keyless_gaps, fit.paths
-    is_cohort, has_gap = rows.stores == COHORT_STORE_INDEX, gaps > gaps.mean()
+class _Contrasts(NamedTuple):
+    has_contrast: BoolArray
+    """By offer, whether its rows may show its own slope."""
+    age_bins: IndexArray
+
+
+def _find_contrasts(rows: Rows, offer_count: int, store_count: int) -> _Contrasts | None:
+    """Faulty stores must not be the only ones with either kind of customers. Return None if they may be overall."""
+    if not (gaps := rows.keyless_gaps).any():
+        return None
+    is_cohort, has_gap = rows.stores == COHORT_STORE_INDEX, gaps > rows.keyless_shares
+    faulty_count = count_faulty_stores(store_count)
     store_counts = (np.count_nonzero(np.bincount(rows.stores[each & ~is_cohort])) for each in (has_gap, ~has_gap))
-    if not gaps.any() or (not is_cohort.any() and min(store_counts) <= count_faulty_stores(chain.store_count)):
-        return CustomerMix()
+    if not is_cohort.any() and min(store_counts) <= faulty_count:
+        return None
+    groups = has_gap * offer_count + rows.offers
+    trust, cohort_counts = (
+        sum_by_index(groups, each, 2, offer_count) for each in (rows.trust, is_cohort.astype(float))
+    )
+    keys = np.sort((groups << 32) + np.maximum(rows.stores, 0))
+    offer_store_counts = sum_by_index(keys >> 32, (np.diff(keys, prepend=-1) > 0).astype(float), 2, offer_count)
+    is_common = (trust > _MIN_CONTRAST_SHARE * trust.sum(axis=0)) & (offer_store_counts > 1)
+    has_contrast = (is_common | (offer_store_counts > faulty_count) | (cohort_counts > 0)).all(axis=0)
+    return _Contrasts(has_contrast, find_age_bins(rows.times_s, rows.offers, offer_count))
+
+
+def _fit_mix(
+    rows: Rows,
+    time_bins: IndexArray,
+    weighted: WeightedRows,
+    contrasts: _Contrasts | None,
+    fit: Fit,
+    chain: ChainDescription,
+) -> CustomerMix:
+    if contrasts is None:
+        return create_customer_mix(len(fit.offers.numbers), chain.mix_record)
     # A store's first increment usually has the shortest wait, so an error of its share would look like a slope.
-    weight = weighted.weight * weighted.level_weight * fit.row_shares**4
-    log_ratios = (paths.level[:, None] + paths.offer - fit.offers.prior.log_rate)[time_bins, rows.offers]
-    mix_rows = MixRows(time_bins, rows.offers, gaps, weight * weighted.observed, weight * weighted.expected, log_ratios)
+    paths, weight = fit.paths, weighted.weight * weighted.level_weight * np.square(np.square(fit.row_shares))
+    mix_rows = MixRows(
+        time_bins,
+        contrasts.age_bins,
+        rows.offers,
+        rows.keyless_gaps,
+        weight * weighted.observed,
+        weight * weighted.expected,
+        paths.level[time_bins],
+        (paths.offer - fit.offers.prior.log_rate)[time_bins, rows.offers],
+    )
+    step_days = get_step_days(paths, chain.now_s)
     offer_variance = max(paths.dynamics.offer_variance, constants.OFFER_VARIANCE)
-    return fit_customer_mix(fit.mix, mix_rows, get_step_days(paths, chain.now_s), offer_variance)
+    return fit_customer_mix(fit.mix, mix_rows, step_days, offer_variance, contrasts.has_contrast, chain.mix_record)
 
 
 def _fit_means(

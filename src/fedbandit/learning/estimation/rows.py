@@ -9,6 +9,7 @@ from fedbandit.learning import constants
 from fedbandit.learning.arrays import BoolArray, FloatArray, IndexArray, IntArray, find_largest
 from fedbandit.learning.estimation.customer_mix import estimate_keyless_shares
 from fedbandit.learning.estimation.evidence import COHORT_STORE_INDEX, ChainDescription, EvidenceTable
+from fedbandit.learning.estimation.mix_record import MixRecord
 from fedbandit.learning.estimation.offer_groups import number_labels
 from fedbandit.learning.estimation.paths import OfferPrior
 from fedbandit.learning.estimation.trust import TimeClaims, compute_trust, find_time_claims
@@ -74,6 +75,7 @@ class Rows(NamedTuple):
     keyless_shares: FloatArray
     keyless_gaps: FloatArray
     """See `customer_mix`."""
+    keyless_gap_variances: FloatArray
     trust: FloatArray
 
     def reduce_noise(self, expected: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -154,6 +156,8 @@ class PreparedTable(NamedTuple):
     table: EvidenceTable
     offers: Offers
     rows: Rows
+    share_record: MixRecord = MixRecord()
+    """Only its shares are set."""
 
 
 def prepare_table(
@@ -171,7 +175,7 @@ def prepare_table(
     """
     previous = previous if previous is not None and _is_extension(table, offers, previous) else None
     if previous is not None and len(previous.table) == len(table):
-        return PreparedTable(table, offers, previous.rows)
+        return previous._replace(table=table, offers=offers)
     claims, is_selected = find_time_claims(table, chain), (get_slot_levels(table["slot_id"]) >= 0) == names_levels
     if previous is None or claims != find_time_claims(previous.table, chain):
         rows = _select_rows(table, is_selected, offers, chain, claims)
@@ -182,10 +186,12 @@ def prepare_table(
         rows = Rows._make(np.concatenate([old[is_kept], new]) for old, new in zip(previous.rows, changed, strict=True))
     is_open = rows.waits_s < offers.window_s[rows.offers]  # The outcome window also ends on a closed day.
     rows = rows._replace(ages_s=rows.waits_s - is_open * _estimate_closed_s(rows))
-    if not names_levels:
-        store_shares = estimate_keyless_shares(table, chain.store_count, len(chain.store_keys))
-        rows = rows._replace(keyless_gaps=store_shares[rows.stores] - rows.keyless_shares)
-    return PreparedTable(table, offers, rows)
+    if names_levels:
+        return PreparedTable(table, offers, rows)
+    shares = estimate_keyless_shares(table, chain)
+    gaps = shares.means[rows.stores] - rows.keyless_shares
+    rows = rows._replace(keyless_gaps=gaps, keyless_gap_variances=shares.variances[rows.stores])
+    return PreparedTable(table, offers, rows, shares.record)
 
 
 def _estimate_closed_s(rows: Rows) -> FloatArray:
@@ -254,6 +260,7 @@ def _select_rows(
         checkouts_per_day=table["checkouts_per_day"].astype(float),
         keyless_shares=table["keyless_share"].astype(float),
         keyless_gaps=np.zeros(len(table)),
+        keyless_gap_variances=np.zeros(len(table)),
         trust=trust[is_trusted],
     )
 

@@ -29,6 +29,8 @@ _JUMP_BIN_ENDS = _LOG_JUMPS + 0.025
 _JUMP_PROBABILITIES = normalize_log_weights(-(_LOG_JUMPS**2) / (2 * constants.STORE.jump_variance))
 _RETURN_FACTOR = np.exp(INTERVAL_SD * np.sqrt(constants.STORE.jump_variance))
 _MAX_LOG_ODDS = 500.0
+_MAX_MIX_VARIANCE = constants.OFFER_VARIANCE
+"""With a larger error of its own slope, an offer's rows say less about its rank among all customers than the prior."""
 MIN_EVIDENCE_TRUST = 0.5
 """An offer or a segment has evidence once the trust of its rows adds up to this."""
 
@@ -111,13 +113,17 @@ def summarize_rates(
     jump_errors = _bound_recent_jumps(rows, weighted, fit, now_s, shock_hazard_per_day)
     lower_error, upper_error = np.hypot(lower_error, jump_errors[0]), np.hypot(upper_error, jump_errors[1])
     # No row shows how the spent customers, who are the frequent visitors, differ from the others.
-    selection_error = np.hypot(constants.SELECTION_POWER * np.log(usable_share), _bound_mix_error(rows, weighted, fit))
+    selection_variance = (constants.SELECTION_POWER * np.log(usable_share) / INTERVAL_SD) ** 2
+    common_mix_variance, own_mix_variance = _compute_mix_variances(rows, weighted, fit)
+    selection_error = INTERVAL_SD * np.sqrt(selection_variance + common_mix_variance + own_mix_variance)
     lower_error, upper_error = np.hypot(lower_error, selection_error), np.hypot(upper_error, selection_error)
     is_unreported = _find_unreported_offers(rows, weighted, fit, np.exp(np.minimum(shift, 0.0)))
     # A rate near 1 that is mostly extrapolated is the left tail of a curve that does not fit.
     is_extrapolated = sum_by_index(rows.offers, rows.trust * (fit.row_shares - 0.5), len(times_s)) < 0
     is_unreported |= is_extrapolated & ((rate > 0.5) & (lower_error > 1)).all(axis=0)
+    is_unreported |= own_mix_variance > _MAX_MIX_VARIANCE
     return summary._replace(
+        log_sd=np.sqrt(variance + own_mix_variance),
         evidence_time_s=np.where(is_unreported, -np.inf, times_s),
         has_evidence=summary.has_evidence & ~is_unreported,
         lower=rate * ((lower > 0) & (lower_error < _MAX_LOWER_ERROR)) * np.exp(-lower_error),
@@ -132,11 +138,14 @@ def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray
     return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
 
 
-def _bound_mix_error(rows: Rows, weighted: WeightedRows, fit: Fit) -> FloatArray:
-    """Return, by offer, the error of the step from its rows' customers to all customers."""
-    information, offer_count = weighted.weight * weighted.expected, len(fit.offers.numbers)
-    gaps, totals = (sum_by_index(rows.offers, information * each, offer_count) for each in (rows.keyless_gaps, 1.0))
-    return np.asarray(INTERVAL_SD * np.sqrt(fit.mix.variance) * gaps / (totals + 1e-12))
+def _compute_mix_variances(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, FloatArray]:
+    """Return, by offer, the common and the own error variance of the step from its rows' customers to all customers."""
+    information, mix = weighted.weight * weighted.expected, fit.mix
+    columns = rows.keyless_gaps, rows.keyless_gap_variances, 1.0
+    gaps, gap_variances, totals = (sum_by_index(rows.offers, information * each, len(mix.slopes)) for each in columns)
+    gaps, gap_variances = gaps / (totals + 1e-12), gap_variances / (totals + 1e-12)
+    # The errors of the stores' gaps cancel in the first order.
+    return gaps**2 * mix.variance + (mix.slopes**2 * gap_variances) ** 2, gaps**2 * mix.offers.variances
 
 
 def _bound_recent_jumps(
