@@ -51,9 +51,14 @@ MAX_SCAN_DUTY_CYCLE = 0.02
 MIN_TIMEOUT_S = 3.0
 MAX_RETRY_DELAY_S = 5.0
 MAX_LOGGED_REPLY_BYTES = 300
+MAX_UNPROBED_BYTES = 24_000
+"""The transport allows about `MIN_TIMEOUT_S` more for such a body."""
 TAKEOVER_DELAY_S = 15.0
 TAKEOVER_DURATION_S = 600.0
 """After a batch was overdue, a follower drives the next ones for this long, or until another replica is faster."""
+
+_PROBE_BODY = encode_message(RangeRequest(2**62))
+"""No such batch exists, so the core replies with a short refusal."""
 
 
 class CohortDriver:
@@ -164,10 +169,13 @@ class CohortDriver:
         return command
 
     def _post_request(self, path: str, message: Message) -> bytes:
-        request, failover = encode_message(message), self._failover
-        timeout_s = max(MIN_TIMEOUT_S, failover.timeout_s)
+        """A large body gets a long timeout, so a small request first checks that the replica's core answers."""
+        request, url = encode_message(message), self._failover.replica_url
+        timeout_s = max(MIN_TIMEOUT_S, self._failover.timeout_s)
         try:
-            status, body = self._transport.post(failover.replica_url, path, request, timeout_s, self._check_running)
+            if len(request) > MAX_UNPROBED_BYTES:
+                self._transport.post(url, RANGE_PATH, _PROBE_BODY, timeout_s, self._check_running)
+            status, body = self._transport.post(url, path, request, timeout_s, self._check_running)
         finally:
             self._transport.close()
         if status != HTTPStatus.OK:
