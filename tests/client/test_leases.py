@@ -1,5 +1,7 @@
 """What a crash forfeits, and what a store keeps of a quota through changes of the offer."""
 
+import itertools
+import random
 import shutil
 
 import pytest
@@ -95,6 +97,43 @@ def test_store_that_is_switched_off_every_night_prints_its_quota(tmp_path, cap):
         chain.coordinator.clock.advance_time(START_S + (day + 1.5) * DAY_S - chain.coordinator.clock.true_s)
         chain.stores[0].start_client()
     assert 0.9 * cap <= chain.print_count <= cap
+
+
+def count_week_prints(quota, demand, closing_hours, seed=0, *, is_closed=False):
+    """The store opens at 06:00 with a checkout every 10 minutes, of which `demand` a day want the offer.
+
+    It loses power after its last checkout, unless it `is_closed`. The offer follows one of a single day.
+    """
+    offers = replace(CAPPED, start_s=DAY_S, end_s=8 * DAY_S), Offer("earlier", 1, print_cap=1, end_s=DAY_S)
+    catalogue, saved, source, print_count = Catalogue(offers), Records(), random.Random(seed), 0
+    grant = QuotaGrant(QuotaCursor(1, 1), [0, 1], [quota, 1], [0, 0], [100, 100])
+    for day, closing_hour in enumerate(closing_hours):
+        times_s = range(int(day * DAY_S + 6 * HOUR_S), int(day * DAY_S + closing_hour * HOUR_S), 600)
+        balances = load_balances(saved, catalogue, Step(0, times_s[0], times_s[0]))
+        balances.ensure_holder_id()
+        balances.accept_view(catalogue, grant, 1, times_s[0])
+        for index, time_s in enumerate(times_s):
+            run_step(balances, saved, Step(8 * index, time_s, time_s))
+            print_count += source.random() < demand / 96 and balances.use_private_print("apple")
+        if is_closed:
+            balances.prepare_leases(saved, times_s[-1], is_closing=True)
+    return print_count
+
+
+@pytest.mark.parametrize(("quota", "demand"), [(3, 1), (7, 2), (7, 96), (30, 6), (100, 20), (400, 5)])
+def test_power_off_at_about_the_usual_time_costs_few_prints(quota, demand):
+    """A rare customer's print is leased for hours. The closing period has a twentieth of the customers."""
+    counts = {False: 0, True: 0}
+    for seed, is_closed in itertools.product(range(4), counts):
+        closing_hours = [22, *(22 + random.Random(8 * seed + day).uniform(-0.3, 0.3) for day in range(7))]
+        counts[is_closed] += count_week_prints(quota, demand, closing_hours, seed, is_closed=is_closed)
+    assert counts[False] >= counts[True] * 19 // 20
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a leased print may have been made just before the cut")
+def test_power_off_at_another_time_each_day_costs_no_print():
+    closing_hours = [8, 22, 10, 20, 12, 18, 14, 16]
+    assert count_week_prints(7, 2, closing_hours) == count_week_prints(7, 2, closing_hours, is_closed=True)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a store knows only the offer's number in the old epoch")

@@ -4,7 +4,8 @@ Invariants:
 - An offer's prints never exceed its two limits in the last durable record, and those never exceed its quota. A start
   counts both limits as used. Only `close` saves the exact use.
 - Together the two leases are at most `MAX_LEASE_SHARE` of the quota, or one print. An inactive offer has none,
-  and the private one ends where the pace would reach 0, because many stores lose their leases every night.
+  and the private one ends where the pace would reach 0, because many stores lose their leases every night. A scarce
+  quota has no private lease around the time at which that usually happens.
 - A record takes effect only after the markers of all earlier ones are deleted, so an older one is taken for a copy.
   A copy forfeits its quotas, and asks for later ones as another holder.
 - The private counters are secret. The reserve, its counters, and the time and size of each record depend only on
@@ -22,6 +23,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedbandit.client.quotas.power_offs import PowerOffHistory
 from fedbandit.client.quotas.quota_table import ROW, QuotaRecord, QuotaTable, RedemptionCounter, list_counts
 from fedbandit.client.results import Decision
 from fedbandit.client.storage.records import Records, Section
@@ -29,6 +31,7 @@ from fedbandit.learning.arrays import BoolArray, IntArray
 from fedbandit.learning.store import pacing
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.catalogue import Catalogue
+from fedbandit.protocol.clock import DAY_S
 from fedbandit.protocol.quotas import HOLDER_ID_BYTES, QuotaCursor
 
 logger = logging.getLogger(__name__)
@@ -49,6 +52,9 @@ GENERATION_REAL_S = 3_600.0
 MAX_REFUNDABLE_COUNT = 10_000
 BURST_LEASE_COUNT = 8
 """A burst is enough checkouts between two renewals to use up so many leases."""
+
+MAX_SMALL_DAILY_COUNT = 20 * MIN_LEASE_COUNT
+"""Above this quota a day, a lease that is lost every night costs no more than a closing period without one."""
 
 _LEASE_NAMES = ["reserve", "shared_limit", "planned_count", "listed_s"]
 _LEASE_ROW = np.dtype([(name, ROW[name]) for name in _LEASE_NAMES])
@@ -73,7 +79,7 @@ class QuotaBalances(QuotaTable):
         generation: That of the last durable record. See `ReportedHolder`.
         shared_limits: For each capped offer, how many more shared decisions the planner may make.
         may_unblock_many: Public. It follows a start, a grant, an offer's start, a step of the schedule, the end of a
-            reserve, or a burst. The owner clears it.
+            reserve, a burst, or either end of a closing period. The owner clears it.
     """
 
     def __init__(
@@ -89,7 +95,9 @@ class QuotaBalances(QuotaTable):
         record = saved.decode_section(Section.QUOTAS, QuotaRecord)
         super().__init__(record, count_redemptions)
         rows = self._rows
-        self.generation, leases = saved.decode_section(Section.LEASES, tuple[int, tuple[bytes, bytes]]) or (1, None)
+        lease_record = saved.decode_section(Section.LEASES, tuple[int, tuple[bytes, bytes], PowerOffHistory])
+        self.generation, leases, power_offs = lease_record or (1, None, PowerOffHistory())
+        self._power_offs, self._is_closing_period = power_offs.record_start(step.campaign_s), False
         self._new_generation, self._generation_end_s = self.generation, -math.inf
         if leases is not None:
             rows[_LEASE_NAMES][rows["is_listed"]] = np.frombuffer(zlib.decompress(leases[0]), _LEASE_ROW)
@@ -243,11 +251,20 @@ class QuotaBalances(QuotaTable):
         max_sizes = np.maximum((MAX_LEASE_SHARE * quotas).astype(np.int64), 1) * is_active
         if is_closing:
             rows["durable_shared_limit"] = rows["step_shared_count"]
-        shared_limits = self._plan_shared_limits(quotas, max_sizes, 1 if is_idle else size, step)
+        closing_s = self._power_offs.find_next_closing_s(campaign_s)
+        self.may_unblock_many |= self._is_closing_period != (closing_s <= campaign_s)
+        self._is_closing_period = closing_s <= campaign_s
+        is_suspended = self._find_small_quotas(quotas, campaign_s) & self._is_closing_period
+        max_shared_sizes = np.where(is_suspended, np.minimum(max_sizes, 1), max_sizes)
+        shared_limits = self._plan_shared_limits(quotas, max_shared_sizes, 1 if is_idle else size, step)
         sizes = np.clip(max_sizes - (shared_limits - rows["step_shared_count"]), 0, 1 if is_idle else size)
         private_counts, rows["planned_count"] = self._count_use()[0], rows["step_planned_count"]
         pending = self._pending = rows.copy()
-        left_counts = np.minimum(quotas - rows["reserve"] - private_counts, self._count_due_prints(is_active, step))
+        due_counts = self._count_due_prints(is_active, step)
+        left_counts = np.minimum(quotas - rows["reserve"] - private_counts, due_counts)
+        left_counts *= ~is_suspended | self._find_surplus_quotas(quotas, due_counts)
+        if checkout_count or not is_active.any():
+            self._power_offs = self._power_offs._replace(last_checkout_s=campaign_s if is_active.any() else None)
         pending["private_limit"] = private_counts + np.clip(left_counts, 0, sizes)
         pending["shared_limit"] = shared_limits
         self._set_private_limits(np.minimum(rows["private_limit"], pending["private_limit"]))
@@ -258,11 +275,15 @@ class QuotaBalances(QuotaTable):
             self._new_generation, self._generation_end_s = self.generation + 1, step.real_s + GENERATION_REAL_S
         listed = pending[pending["is_listed"]]
         leases = zlib.compress(listed[_LEASE_NAMES].astype(_LEASE_ROW).tobytes(), 1), listed["private_limit"].tobytes()
-        unsaved.put_section(Section.LEASES, (self._new_generation, leases))
+        unsaved.put_section(Section.LEASES, (self._new_generation, leases, self._power_offs))
         has_other_offers = not self._unchanged_s[0] <= campaign_s < self._unchanged_s[1]
         self.may_unblock_many |= self._has_changes or has_other_offers or bool((rows["reserve"] < old_reserves).any())
         is_leased = is_active & (quotas > 0)
         self._schedule_renewal(step, 1 if is_idle else size, np.maximum(sizes, 1)[is_leased], rows[is_leased])
+        if (
+            is_leased.any() and not self._is_closing_period
+        ):  # Only a checkout ends the period, so it can last all night.
+            self._unchanged_s = self._unchanged_s[0], min(self._unchanged_s[1], closing_s)
         if not is_active.any():
             self._due_checkout_count = self._idle_s = math.inf
         elif is_idle:
@@ -299,6 +320,19 @@ class QuotaBalances(QuotaTable):
         limits = base_counts + pacing.Schedule.create(*columns).compute_print_limits(time_s)
         due_counts: IntArray = np.where(is_paced, limits - sum(self._count_use()), quotas)
         return due_counts
+
+    def _find_small_quotas(self, quotas: IntArray, campaign_s: float) -> BoolArray:
+        """Return for which a lease lost tonight matters. It is public."""
+        rows = self._rows
+        daily_counts = quotas * DAY_S / np.maximum(rows["end_s"] - rows["start_s"], DAY_S)
+        is_small: BoolArray = (daily_counts < MAX_SMALL_DAILY_COUNT) & (rows["end_s"] > campaign_s + DAY_S)
+        return is_small
+
+    def _find_surplus_quotas(self, quotas: IntArray, due_counts: IntArray) -> BoolArray:
+        """Return which have used less than half of their schedule, so that they can spare a lease. It is secret."""
+        used_counts = sum(self._count_use()) - self._rows["base_counts"][:, 0]
+        has_surplus: BoolArray = due_counts - pacing.PACING.max_lead * quotas > used_counts + MIN_LEASE_COUNT
+        return has_surplus
 
     def _plan_shared_limits(self, quotas: IntArray, max_sizes: IntArray, size: int, step: Step) -> IntArray:
         """Also release the reserves that are no longer needed."""
