@@ -6,7 +6,7 @@ import sqlite3
 import msgspec
 import pytest
 
-from fedbandit.admin.operator_records import ChangeRecords
+from fedbandit.admin.operator_records import ChangeRecords, TokenRecords
 from fedbandit.coordinator.operator_changes.changes import (
     SetBudgets,
     SetExcluded,
@@ -82,3 +82,12 @@ def test_format_2_changes_are_repeated_after_the_cluster_has_lost_them(tmp_path,
     state, _ = restore_backup(backup, records, applied_numbers=range(1, len(changes) + 1))
     account, expected = state.accounts["a"], coordinator.state.accounts["a"]
     assert (account.token_hash, account.period_limit) == (expected.token_hash, expected.period_limit)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first use converts the file, and keeps no copy")
+def test_tokens_of_release_0_3_stay_readable_by_it(tmp_path):
+    path = tmp_path / "tokens.sqlite"
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        connection.executescript(f"CREATE TABLE {TokenRecords.schema.first_table}; PRAGMA user_version = 2")
+        TokenRecords(path).find_tokens(["a"])
+        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
