@@ -14,5 +14,7 @@
 - **What failed.** The IDs as a JSON list made the entry of 25,000 stores 322 kB, against a bound of 200 kB. zlib's output can differ between replicas, and a store's index
   between histories. The IDs are now sorted, and share their prefixes.
 - **Test.** `test_merge_equals_both_changes_in_their_order` and `test_merge_keeps_the_part_of_a_value_that_the_later_change_only_copied`.
-- **Still open.** An entry from before the finalization, or one whose values the trail has dropped, has no such line, so N502 and N503 remain for it. An import
+- **Before the finalization** an entry has no such line, and the trail can also drop it. A restore then takes the IDs from the command's record in `changes.sqlite`. Without a record, it names each offer and store whose dropped value
+  may be the later one, and a replica that merges a late copy logs them. The first tests of this passed by accident, because the harness applied every command in format 6.
+- **Still open.** Those named values can be wrong: `test_merge_before_the_finalization_keeps_a_repeated_pause_through_the_api`. An import
   that restates a value which its own history already had counts as no write.

@@ -389,7 +389,8 @@ def test_status_names_a_rollback_and_the_changes_that_it_has_lost(tmp_path):
         shutil.rmtree(directory)
         shutil.move(tmp_path / "image", directory)
         cluster.start_replica(0)
-        assert "the log was rolled back" in chain.run_command("status", "--wait", 120)
+        output = chain.run_command("status", "--wait", 120)
+        assert "the log was rolled back" in output and "It lacks 1 confirmed changes, such as update_offers" in output
         for value in (2, 3):
             chain.run_command("offers", "revalue", "apple", value)
         assert "lacks 1 confirmed changes, such as update_offers" in chain.run_command("status")

@@ -12,7 +12,7 @@ from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.coordinator.audit.id_lists import pack_ids, unpack_ids
 from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.restore import settings_report
-from fedbandit.coordinator.restore.epochs import capture_settings
+from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings
 from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
 from fedbandit.coordinator.restore.settings_file import encode_settings
 from fedbandit.coordinator.state.accounts import Budget
@@ -21,10 +21,12 @@ from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.coordinator.state.genesis import decode_state, encode_state
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.server.http import hash_token
 from tests.coordinator.harness import START_S, InMemoryCoordinator, seal_increment
 from tests.coordinator.test_restore_histories import describe_state
+from tests.expected_failures import guard_setup
 
 
 def draw_change(source, index):
@@ -55,8 +57,10 @@ def draw_change(source, index):
 class Fork:
     """`reference` gets the changes of both histories, in their order."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, cluster_version=None):
         self.chain, self.reference = InMemoryCoordinator(), InMemoryCoordinator()
+        for state in (self.chain.state, self.reference.state) if cluster_version else ():
+            state.cluster_version = cluster_version
         self.records = ChangeRecords(directory / "changes.sqlite")
         self.apply_change(changes.AddUser("maria", "admin", hash_token("maria")))
         self.image = self.chain.create_backup()
@@ -65,7 +69,13 @@ class Fork:
         command_id = os.urandom(8).hex()
         for coordinator in (self.chain, self.reference):
             coordinator.advance_time(1)
-            coordinator.apply(ApplyChange(command_id, coordinator.state.admin_token_hash, change, True))
+            state, command = (
+                coordinator.state,
+                ApplyChange(command_id, coordinator.state.admin_token_hash, change, True),
+            )
+            coordinator.machine.apply_batch(
+                state.version.position + 1, encode_message([command]), state.cluster_version
+            )
         if is_recorded:
             self.records.add_change(command_id, self.chain.state.change_position, change)
             self.records.confirm_change(command_id, self.chain.state.change_receipts[command_id])
@@ -158,16 +168,16 @@ def test_rotation_in_the_other_history_does_not_undo_a_revocation(tmp_path):
     assert accounts["b"].missing_count == 1
 
 
-def merge_histories(directory, common, lost, later):
-    fork = Fork(directory)
+def merge_histories(directory, common, lost, later, cluster_version=None, *, is_recorded=True):
+    fork = Fork(directory, cluster_version)
     for change in common:
         fork.apply_change(change)
     fork.image = fork.chain.create_backup()
-    fork.apply_change(lost)
+    fork.apply_change(lost, is_recorded=is_recorded)
     fork.save_settings()
     fork.roll_back()
-    fork.apply_change(later)
-    report = fork.start_epoch()
+    fork.apply_change(later, is_recorded=is_recorded)
+    fork.report = report = fork.start_epoch()
     assert not (report.overridden or report.skipped)
     return fork
 
@@ -180,30 +190,53 @@ def set_profiles(store_ids, profile):
 MANY_IDS = [f"store-{index}" for index in range(3_000)]
 
 
-@pytest.mark.parametrize(
-    ("common", "lost", "later"),
-    [
-        ([], changes.UpdateOffers(("tea",), value=5.0), changes.UpdateOffers(("tea",), value=7.0)),
-        (
-            [changes.UpdateOffers(("tea",), is_paused=True)],
-            changes.UpdateOffers(("tea",), is_paused=False),
-            changes.UpdateOffers(("tea", "coffee"), is_paused=True),
-        ),
-        (
-            [changes.RetireOffers(("tea",))],
-            changes.UpsertOffers((Offer("tea"),)),
-            changes.RetireOffers(("tea", "coffee")),
-        ),
-        (
-            [set_profiles(MANY_IDS, StoreProfile(tags=("alcohol",)))],
-            set_profiles(MANY_IDS[:1_500], StoreProfile()),
-            set_profiles(MANY_IDS[1_400:], StoreProfile(tags=("deli",))),
-        ),
-        ([], changes.SetStoreToken("a", hash_token("new")), changes.RotateStoreTokens({"a": hash_token("newest")})),
-    ],
-)
-def test_merge_equals_both_changes_in_their_order(tmp_path, common, lost, later):
-    merge_histories(tmp_path, common, lost, later).check_settings()
+HISTORIES = [
+    ([], changes.UpdateOffers(("tea",), value=5.0), changes.UpdateOffers(("tea",), value=7.0)),
+    (
+        [changes.UpdateOffers(("tea",), is_paused=True)],
+        changes.UpdateOffers(("tea",), is_paused=False),
+        changes.UpdateOffers(("tea", "coffee"), is_paused=True),
+    ),
+    (
+        [changes.RetireOffers(("tea",))],
+        changes.UpsertOffers((Offer("tea"),)),
+        changes.RetireOffers(("tea", "coffee")),
+    ),
+    (
+        [set_profiles(MANY_IDS, StoreProfile(tags=("alcohol",)))],
+        set_profiles(MANY_IDS[:1_500], StoreProfile()),
+        set_profiles(MANY_IDS[1_400:], StoreProfile(tags=("deli",))),
+    ),
+    ([], changes.SetStoreToken("a", hash_token("new")), changes.RotateStoreTokens({"a": hash_token("newest")})),
+]
+
+
+@pytest.mark.parametrize(("cluster_version", "is_recorded"), [(None, True), (None, False), (5, True)])
+@pytest.mark.parametrize(("common", "lost", "later"), HISTORIES)
+def test_merge_equals_both_changes_in_their_order(tmp_path, common, lost, later, cluster_version, is_recorded):
+    fork = merge_histories(tmp_path, common, lost, later, cluster_version, is_recorded=is_recorded)
+    fork.check_settings()
+    assert not fork.report.uncertain_fields
+
+
+@pytest.mark.parametrize(("common", "lost", "later"), HISTORIES)
+def test_merge_before_the_finalization_names_what_unrecorded_changes_can_lose(tmp_path, common, lost, later):
+    def index_values(state):
+        accounts = {key: get_store_settings(account) for key, account in state.accounts.items()}
+        return accounts | {offer.offer_id: (offer.is_paused, offer.value) for offer in state.catalogue.offers}
+
+    fork = merge_histories(tmp_path, common, lost, later, 5, is_recorded=False)
+    actual, expected = index_values(fork.chain.state), index_values(fork.reference.state)
+    wrong_ids = {key for key in actual | expected if actual.get(key) != expected.get(key)}
+    named_ids = {key for _, key in fork.report.uncertain_fields}
+    assert wrong_ids <= named_ids and bool(named_ids) == bool(wrong_ids) and "coffee" not in named_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an entry of format 5 omits an offer that had the value")
+def test_merge_before_the_finalization_keeps_a_repeated_pause_through_the_api(tmp_path):
+    with guard_setup():
+        fork = merge_histories(tmp_path, *HISTORIES[1], 5, is_recorded=False)
+    fork.check_settings()
 
 
 @given(strategies.sets(strategies.text(min_size=1, max_size=64)))

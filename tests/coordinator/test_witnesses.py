@@ -32,6 +32,7 @@ from fedbandit.replication.certificates import create_authority
 from fedbandit.server.config import load_replica_config
 from fedbandit.server.deployment import issue_certificates
 from fedbandit.server.local_cluster import LocalCluster
+from tests.admin.harness import run_chain
 from tests.client.harness import FixedPlanner
 from tests.console.harness import submit_change
 from tests.coordinator.harness import InMemoryCoordinator, seal_increment
@@ -97,6 +98,10 @@ def test_faulty_stores_cannot_stop_the_cluster(tmp_path):
         for store_id, claim in zip(deployment.store_configs, claims, strict=True):
             known = KnownSections(witness=replace(client.download(store_id).view.witness, **claim))
             assert isinstance(client.download(store_id, known), ViewReply)
+        assert (
+            "store 'store-0' has seen position"
+            in probe_replicas(AdminClient(deployment.admin_config))[0].status.suspected_rollback
+        )
 
 
 @pytest.mark.parametrize("has_shared_key", [True, False])
@@ -113,6 +118,7 @@ def test_holder_of_a_backup_cannot_stop_the_cluster(tmp_path, has_shared_key):
             body = encode_message(ViewRequest("store-0", known))
             connection.request("POST", VIEW_PATH, body, {"Authorization": "Bearer removed"})
             assert connection.getresponse().status == 401
+        assert probe_replicas(admin)[0].status.suspected_rollback is None
         assert isinstance(client.download("store-0", known if has_shared_key else None), ViewReply)
         assert probe_replicas(admin)[0].status.lacks_shared_key != has_shared_key
 
@@ -178,3 +184,19 @@ def test_image_with_the_previous_key_accepts_a_witness_but_the_previous_key_forg
     witnesses = [build_witness(coordinator.state, coordinator.state.accounts["a"], key) for key in keys]
     accepted = [[bool(find_rollback(image.state, "a", each, key)) for each in witnesses] for key in keys]
     assert accepted == [[True, True, False], [False, True, True], [False, False, True]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a witness is signed only with the last two keys")
+def test_image_from_two_keys_ago_accepts_a_witness():
+    image, coordinator = InMemoryCoordinator(), InMemoryCoordinator()
+    coordinator.apply_change(UpdateOffers(("tea",), is_paused=True))
+    key = derive_witness_key("third") + derive_witness_key("second")
+    assert find_rollback(image.state, "a", build_witness(coordinator.state, coordinator.state.accounts["a"], key), KEY)
+
+
+def test_status_names_a_store_that_has_seen_a_later_state_under_an_unknown_key(tmp_path):
+    with run_chain(tmp_path / "chain") as chain:
+        assert "unknown key" not in chain.run_command("status", "--wait", 120)
+        known = KnownSections(witness=sign_witness(derive_witness_key("later"), "001", ViewVersion(1, 1), 99, 0))
+        ReplicaClient(chain.deployment).download("001", known)
+        assert "store '001' has seen change 99" in chain.run_command("status", "--wait", 120)

@@ -10,6 +10,7 @@ from fedbandit.admin.recovery import Recovery
 from fedbandit.cli.csv_options import INPUT_FILE
 from fedbandit.coordinator.admin.formatting import format_minute
 from fedbandit.coordinator.caps.report import SUSPENSION_WARNING
+from fedbandit.coordinator.restore.forks import describe_uncertain_fields
 from fedbandit.server.config import ReplicaConfig
 from fedbandit.server.http import generate_token
 
@@ -98,6 +99,8 @@ def print_recovery(recovery: Recovery, config: ReplicaConfig, admin_token: str |
             "the same value, the later change holds; see `fedbandit changes list`.",
             err=True,
         )
+    for description in describe_uncertain_fields(report.uncertain_fields):
+        click.echo(f"Warning: {description}", err=True)
     for entry in report.overridden:
         click.echo(
             f"Warning: {entry.action} by {entry.user} at {format_minute(entry.time_ms / 1000)} may be lost, because a "

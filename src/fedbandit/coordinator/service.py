@@ -41,7 +41,12 @@ from fedbandit.coordinator.serving.store_api import (
     answer_request,
     check_request,
 )
-from fedbandit.coordinator.serving.witnesses import describe_rollback, find_rollback, load_witness_key
+from fedbandit.coordinator.serving.witnesses import (
+    describe_rollback,
+    find_rollback,
+    find_suspected_rollback,
+    load_witness_key,
+)
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.commands import ApplyChange, ContactUpdate, Merge, ReportRollback
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
@@ -78,6 +83,7 @@ class Coordinator:
         self.group_commit = group_commit
         self.clock = clock
         self.routes = routes
+        self._suspected_rollback: str | None = None
         self.response_counts: Counter[int] = Counter()
         self.reports = ReportForwarder(group_commit, config)
         self.sign_ins = SignInTracker()
@@ -122,7 +128,7 @@ class Coordinator:
         status = replace(status, detail=describe_rollback(self.state) or status.detail)
         status = replace(status, gateways=self._gateway_links.describe_gateways(self.state.gateways))
         is_replaying = self.config.aggregator is not None and self.state.is_replaying_batches
-        status = replace(status, lacks_shared_key=not self._has_secret_key)
+        status = replace(status, lacks_shared_key=not self._has_secret_key, suspected_rollback=self._suspected_rollback)
         return replace(status, settings_error=self._settings_mirror.error, is_replaying_batches=is_replaying)
 
     def build_gateway_policy(self) -> GatewayPolicy:
@@ -186,6 +192,12 @@ class Coordinator:
 
     def _finish_request(self, request: StoreRequest, respond: Respond, is_confirmed: bool) -> None:
         command = request.command
+        if is_confirmed and request.known is not None and self._suspected_rollback is None:
+            self._suspected_rollback = find_suspected_rollback(
+                self.state, request.store_id, request.token_hash, request.known.witness
+            )
+            if self._suspected_rollback:
+                logger.warning("the log may have been rolled back: %s", self._suspected_rollback)
         if not is_confirmed or describe_rollback(self._machine.state):
             respond(self._build_unavailable_response())
         elif evidence := self._find_rollback(request):

@@ -57,6 +57,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, gc=False):
     """From its replica.toml. Null before version 0.4."""
     lacks_shared_key: bool = False
     """Whether a coordinator's replica signs the stores' witnesses with a key that backups reveal."""
+    suspected_rollback: str | None = None
+    """The first claim of a later state by an enrolled store since the replica started, whatever its signature."""
 
 
 class StatusReporter:

@@ -72,6 +72,12 @@ def command(session: AdminSession, timeout_s: float, json_path: Path | None) -> 
             f"Warning: without shared.key on {', '.join(names)}, a backup and one store's token can stop all stores. "
             "Run `fedbandit certificates renew`, copy each replica's directory to its host, and restart it."
         )
+    for evidence in filter(None, (report.status and report.status.suspected_rollback for report in reports)):
+        click.echo(
+            f"Warning: {evidence}, but under an unknown key. If a replica has returned to an old image, later uploads "
+            "and changes are lost: copy its shared.key from the deployment directory, and force a start. Otherwise "
+            "that store is faulty."
+        )
     if any(report.status.is_replaying_batches for report in reports if report.status and report.is_available):
         click.echo(
             "Warning: this epoch has not read the aggregator's batches yet, so masked uploads and resends wait, "

@@ -4,29 +4,35 @@ Invariants:
 - Histories are compared by the command IDs in their audit trails, never by their counts.
 - Each field has the value of the history that changed it later. The changes that the state lacked become changes of
   its present epoch, so the result is an ordinary copy of the settings that includes the state's.
+- Where neither the trail nor the operator's record shows which history that is, the field is named as uncertain.
 """
 
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from types import MappingProxyType
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from fedbandit.coordinator.audit.differences import Difference, decode_difference, split_lines
+from fedbandit.coordinator.audit.differences import MAX_REQUEST_ITEM_COUNT, Difference, decode_difference, split_lines
 from fedbandit.coordinator.audit.id_lists import unpack_ids
 from fedbandit.coordinator.audit.trail import AuditEntry, AuditTrail
+from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.operator_commands import RETAINED_OUTCOME_COUNT
 from fedbandit.coordinator.restore.epochs import SETTING_NAMES, get_store_settings
-from fedbandit.coordinator.restore.late_settings import CHAIN_ID, STORE_FIELDS, combine_settings
+from fedbandit.coordinator.restore.late_settings import CHAIN_ID, STORE_FIELDS, combine_settings, list_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.protocol.catalogue import Offer
+from fedbandit.protocol.catalogue import Catalogue, Offer
 from fedbandit.protocol.store_profile import EMPTY_PROFILE, StoreProfile
 
 Field = tuple[str, str | None]
 """A group of `late_settings`, or GROUP.NAME for a part of its value, and an ID. None stands for unknown IDs."""
 _WriteTimes = tuple[dict[Field, int], dict[Field, int]]
 """Of the copy's history, and of the current one."""
+RecordedChanges = Mapping[str, changes.Change]
+"""By command ID, from changes.sqlite. They have the IDs that an entry from before cluster version 6 omits."""
+NO_RECORDS: RecordedChanges = MappingProxyType({})
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 _OFFER_GROUPS = tuple(name for name in Offer.__struct_fields__ if name != "number")
@@ -40,6 +46,8 @@ _GROUPS_BY_SETTING = {
     "default_budget": "default_budget",
     "store_urls": "store_urls",
 }
+_RESTATED_GROUPS = frozenset(("is_paused", "value", "listing"))
+_STORE_LIST_CHANGES = (changes.UpsertStores, changes.SetBudgets, changes.RotateStoreTokens, changes.ConfirmNewStores)
 _ROTATION_ACTIONS = ("rotate_store_tokens", "revoke_previous_tokens")
 
 
@@ -62,19 +70,99 @@ def includes_history(settings: Settings, other: Settings) -> bool:
     return not list_missing_entries(other.audit_trail, settings.audit_trail, fork)
 
 
-def compute_write_times(entries: Iterable[AuditEntry]) -> dict[Field, int]:
+def compute_write_times(entries: Iterable[AuditEntry], recorded: RecordedChanges = NO_RECORDS) -> dict[Field, int]:
     """Return the logged time of the last of `entries` that wrote each field."""
     times_ms: dict[Field, int] = {}
     for entry in sorted(entries, key=lambda entry: entry.time_ms):
         lines, unlisted_line = split_lines(entry)
         differences = list(map(decode_difference, lines))
         fields = [field for difference in differences for field in _list_written_fields(entry.action, difference)]
+        change = recorded.get(entry.command_id)
         if unlisted_line and (unlisted := decode_difference(unlisted_line).new):
             groups = unlisted["groups"] or {group for group, key in fields if key != CHAIN_ID}
             fields += [(group, key) for key in unpack_ids(unlisted["ids"]) for group in groups]
+        elif (named_fields := _list_named_fields(entry, change, differences, fields)) is not None:
+            fields += named_fields
         elif len(differences) < entry.difference_count:
             fields += [(group, None) for group, _ in fields]
         times_ms |= dict.fromkeys(fields, entry.time_ms)
+    return times_ms
+
+
+def _list_named_fields(
+    entry: AuditEntry, change: changes.Change | None, differences: Sequence[Difference], listed_fields: Sequence[Field]
+) -> list[Field] | None:
+    """Return what `change` wrote beyond `differences`, or None if its parameters do not show that."""
+    if isinstance(change, changes.RetireOffers):
+        return [("listing", offer_id) for offer_id in change.offer_ids]
+    is_truncated = len(differences) < entry.difference_count
+    if not (isinstance(change, changes.UpdateOffers) or (is_truncated and isinstance(change, _STORE_LIST_CHANGES))):
+        return None
+    listed_ids, listed_groups = {each.id for each in differences}, {group for group, _ in listed_fields}
+    return [
+        (name, key)
+        for group, keys in list_writes(change, Catalogue())
+        for name in (group, *(each for each in listed_groups if each.startswith(f"{group}.")))
+        for key in keys
+        if key not in listed_ids
+    ]
+
+
+def list_uncertain_fields(
+    copy: Settings, current: Settings, fork: tuple[int, int], recorded: RecordedChanges = NO_RECORDS
+) -> list[tuple[str, str]]:
+    """Return the fields in which `merge_fork` drops a value that a later change may have set without listing its ID."""
+    sides = copy, current
+    entries = [list_missing_entries(side.audit_trail, other.audit_trail, fork) for side, other in (sides, sides[::-1])]
+    times_ms = [compute_write_times(each, recorded) for each in entries]
+    unlisted_ms = [_compute_unlisted_times(*each, recorded) for each in zip(sides, entries, strict=True)]
+    offers = [{offer.offer_id: offer for offer in side.catalogue.offers} for side in sides]
+    newer_fields, fields = set(_select_newer_fields(copy, current, *times_ms)), []
+    for group, key in _list_differing_fields(copy, current):
+        dropped = int((group, key) in newer_fields)
+        names = [group, "rotation"] if group == "token" else [group]
+        possible_ms = max(times_ms[dropped].get((name, None), -1) for name in names)
+        if group in _RESTATED_GROUPS:
+            offer = offers[dropped].get(key)
+            value = offer is not None if group == "listing" else getattr(offer, group)
+            possible_ms = max(possible_ms, unlisted_ms[dropped].get((group, value), -1))
+        if possible_ms > max(times_ms[1 - dropped].get((name, key), -1) for name in names):
+            fields.append((group, key))
+    return fields
+
+
+def describe_uncertain_fields(fields: Iterable[tuple[str, str]]) -> list[str]:
+    ids_by_group: dict[str, set[str]] = {}
+    for group, key in fields:
+        ids_by_group.setdefault(group, set()).add(key)
+    return [
+        f"the audit trail does not show which history last set {group} of these {len(ids):,} offers or stores, so a "
+        f"confirmed change may be lost; check them, and repeat it: {', '.join(sorted(ids))}"
+        for group, ids in sorted(ids_by_group.items())
+    ]
+
+
+def _compute_unlisted_times(
+    settings: Settings, entries: Iterable[AuditEntry], recorded: RecordedChanges
+) -> dict[tuple[str, object], int]:
+    """By group and value, return when an offer that already had the value may last have been named.
+
+    Before cluster version 6 that left no trace. A page names only one offer.
+    """
+    upgrades_ms = [each.time_ms for each in settings.audit_trail if each.action == "finalize_upgrade"]
+    times_ms: dict[tuple[str, object], int] = {}
+    for entry in sorted(entries, key=lambda entry: entry.time_ms):
+        is_early = settings.cluster_version < 6 or entry.time_ms <= max(upgrades_ms, default=-1)
+        if not is_early or entry.interface == "page" or entry.command_id in recorded:
+            continue
+        if entry.action in ("update_offers", "retire_offers"):
+            for difference in map(decode_difference, split_lines(entry)[0]):
+                values = {"listing": False} if entry.action == "retire_offers" else difference.new or {}
+                if (
+                    difference.kind == "offer"
+                    or len((difference.new or {}).get("offer_ids", ())) >= MAX_REQUEST_ITEM_COUNT
+                ):
+                    times_ms |= {(name, values[name]): entry.time_ms for name in values.keys() & _RESTATED_GROUPS}
     return times_ms
 
 
@@ -95,12 +183,14 @@ def list_overridden_entries(trail: AuditTrail, merged_ids: Container[str] = ()) 
     return sorted(set(overridden.values()), key=lambda entry: entry.key)
 
 
-def merge_fork(copy: Settings, current: Settings, fork: tuple[int, int]) -> Settings:
+def merge_fork(
+    copy: Settings, current: Settings, fork: tuple[int, int], recorded: RecordedChanges = NO_RECORDS
+) -> Settings:
     """Return `copy` with the changes of both. `current` has all stores, and `fork` is the result of `find_fork`."""
     entries = list_missing_entries(copy.audit_trail, current.audit_trail, fork)
     own_entries = list_missing_entries(current.audit_trail, copy.audit_trail, fork)
     epoch, count = current.version.epoch, current.last_change.number
-    times_ms = compute_write_times(entries), compute_write_times(own_entries)
+    times_ms = compute_write_times(entries, recorded), compute_write_times(own_entries, recorded)
     fields = list(_select_newer_fields(copy, current, *times_ms))
     copy, combined_fields = _combine_parts(copy, current, times_ms)
     fields += combined_fields

@@ -22,7 +22,14 @@ from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply
 from fedbandit.coordinator.restore.change_record import ChangeRecord
 from fedbandit.coordinator.restore.deferred_recalls import convert_overridden_recalls
 from fedbandit.coordinator.restore.epochs import capture_settings, merge_settings
-from fedbandit.coordinator.restore.forks import compute_write_times, find_fork, list_overridden_entries, merge_fork
+from fedbandit.coordinator.restore.forks import (
+    RecordedChanges,
+    compute_write_times,
+    find_fork,
+    list_overridden_entries,
+    list_uncertain_fields,
+    merge_fork,
+)
 from fedbandit.coordinator.restore.late_settings import list_writes, record_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState, Recovery
@@ -56,6 +63,8 @@ class RestoreReport:
     """The first position of each pair of histories that have numbered different changes alike."""
     overridden: list[AuditEntry] = field(default_factory=list)
     """See `list_overridden_entries`. Only those that this restore has brought together."""
+    uncertain_fields: list[tuple[str, str]] = field(default_factory=list)
+    """See `list_uncertain_fields`."""
     skipped: list[tuple[ChangeRecord, str]] = field(default_factory=list)
     """Each with the reason."""
     deferred: list[ChangeRecord] = field(default_factory=list)
@@ -102,7 +111,8 @@ def restore_state(
         else:
             report.skipped.append((record, "its command was interrupted, so it may not have taken effect"))
     unmerged_ids = {entry.command_id for entry in state.audit_trail}
-    _merge_forks(state, recovery, forked_copies, forked_records, report)
+    recorded = {record.command_id: record.change for record in sources.records if record.command_id}
+    _merge_forks(state, recovery, forked_copies, forked_records, recorded, report)
     merged_ids = {entry.command_id for entry in state.audit_trail} - unmerged_ids
     overridden = _list_newly_overridden(state.audit_trail, trails, merged_ids)
     _apply_deferred(state, recovery, [*convert_overridden_recalls(overridden), *sources.records], report)
@@ -164,12 +174,18 @@ def _merge_forks(
     recovery: Recovery,
     copies: Sequence[Settings],
     records: Sequence[ChangeRecord],
+    recorded: RecordedChanges,
     report: RestoreReport,
 ) -> None:
     """What the state lacks of them becomes changes of the new epoch. `records` are in the order of their commands."""
     for copy in copies:
         fork, change_count = find_fork(copy.audit_trail, state.audit_trail), state.change_count
-        merge_settings(state, recovery, copy if fork is None else merge_fork(copy, capture_settings(state), fork))
+        merged = copy
+        if fork is not None:
+            current = capture_settings(state)
+            report.uncertain_fields += list_uncertain_fields(copy, current, fork, recorded)
+            merged = merge_fork(copy, current, fork, recorded)
+        merge_settings(state, recovery, merged)
         if fork is not None and state.change_count > change_count:
             report.forks.append(fork)
             report.recovered_change_count += state.change_count - change_count
@@ -177,7 +193,7 @@ def _merge_forks(
     if not (records := [record for record in records if record.command_id not in known_ids]):
         return
     report.forks.append(fork := min(record.position for record in records))
-    write_times_ms = compute_write_times(state.audit_trail)
+    write_times_ms = compute_write_times(state.audit_trail, recorded)
     for record in records:
         time_ms, change = record.time_ms or 0, record.change
         writes = [(group, key) for group, keys in list_writes(change, state.catalogue) for key in keys]
@@ -190,6 +206,7 @@ def _merge_forks(
             reason = f"a rolled-back log lacked it, and has changed {min(later_keys) or 'that setting'} since"
             report.skipped.append((record, reason))
             continue
+        report.uncertain_fields += (each for each in writes if write_times_ms.get((each[0], None), 0) > time_ms)
         position = changes.ChangePosition(state.version.epoch, state.change_count + 1)
         _apply_record(state, recovery, record, position, time_ms, report)
 

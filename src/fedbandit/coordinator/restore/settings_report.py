@@ -5,6 +5,7 @@ which the copy adds something. Ledgers only rise, so their parts need no order. 
 too. Those and the last command take effect only if no change and no part of another copy has intervened.
 """
 
+import logging
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from fedbandit.coordinator.audit.trail import select_new_entries
 from fedbandit.coordinator.operator_changes.changes import SetTime
 from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings, merge_store
-from fedbandit.coordinator.restore.forks import find_fork, merge_fork
+from fedbandit.coordinator.restore.forks import describe_uncertain_fields, find_fork, list_uncertain_fields, merge_fork
 from fedbandit.coordinator.restore.late_settings import select_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.results.records import Results
@@ -21,6 +22,8 @@ from fedbandit.coordinator.state.commands import ApplyChange, ReportLedgers, Rep
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
 from fedbandit.coordinator.state.time_correction import MAX_CLOCK_DIFFERENCE_S
 from fedbandit.protocol.catalogue import Catalogue
+
+logger = logging.getLogger(__name__)
 
 STORES_PER_PART = 2_000
 
@@ -49,7 +52,10 @@ def plan_report(
     if (settings.results.until_ms or 0) <= state.results.inherited_ms:  # `merge_results` would ignore them.
         settings = replace(settings, results=Results())
     if settings.version.epoch < state.version.epoch and (fork := find_fork(settings.audit_trail, state.audit_trail)):
-        settings = merge_fork(settings, capture_settings(state), fork)
+        current = capture_settings(state)
+        for description in describe_uncertain_fields(list_uncertain_fields(settings, current, fork)):
+            logger.warning("%s", description)
+        settings = merge_fork(settings, current, fork)
     settings = replace(settings, audit_trail=select_new_entries(settings.audit_trail, state.audit_trail))
     report = ReportSettings(replica_name, replica_count, settings.omit_stores(), True, state.change_position)
     if state.recovery is None or settings.version.epoch > state.version.epoch:

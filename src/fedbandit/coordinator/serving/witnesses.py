@@ -13,6 +13,7 @@ import struct
 
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
+from fedbandit.coordinator.state.uploads import authenticate_settings
 from fedbandit.protocol.view import SIGNATURE_BYTES, ViewVersion, Witness
 from fedbandit.server.config import ReplicaConfig, read_shared_keys
 
@@ -52,10 +53,29 @@ def sign_witness(key: bytes, store_id: str, version: ViewVersion, change_count: 
 
 
 def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key: bytes) -> str | None:
-    """Return what `state` lacks. That proves a rollback only after a quorum read that began after the request.
+    """Return what `state` lacks. That proves a rollback only after a quorum read that began after the request."""
+    if (evidence := _compare_witness(state, store_id, witness)) is None:
+        return None
+    counts = witness.version, witness.change_count, witness.merged_count
+    signature = _compute_signature(key[:_KEY_BYTES], store_id, *counts)
+    halves = slice(_HALF_BYTES), slice(_HALF_BYTES, None)
+    is_signed = any(hmac.compare_digest(signature[half], witness.signature[half]) for half in halves)
+    return evidence if is_signed else None
 
-    Positions soon catch up through ticks, so the numbers of changes and of increments are compared too.
+
+def find_suspected_rollback(
+    state: CoordinatorState, store_id: str, token_hash: bytes, witness: Witness | None
+) -> str | None:
+    """Like `find_rollback`, for an enrolled store's witness under any key. It proves nothing, so it is only reported.
+
+    An image from two changes of the key ago cannot tell a true witness from a forged one.
     """
+    evidence = None if witness is None else _compare_witness(state, store_id, witness)
+    return evidence if evidence and authenticate_settings(state, store_id, token_hash) else None
+
+
+def _compare_witness(state: CoordinatorState, store_id: str, witness: Witness) -> str | None:
+    """Positions soon catch up through ticks, so the numbers of changes and of increments are compared too."""
     version, account = state.version, state.accounts.get(store_id)
     if witness.version.epoch < version.epoch:
         return None
@@ -69,11 +89,6 @@ def find_rollback(state: CoordinatorState, store_id: str, witness: Witness, key:
     elif witness.version > version:
         evidence = f"position {witness.version.position}, and the log ends at position {version.position}"
     else:
-        return None
-    counts = witness.version, witness.change_count, witness.merged_count
-    signature = _compute_signature(key[:_KEY_BYTES], store_id, *counts)
-    halves = slice(_HALF_BYTES), slice(_HALF_BYTES, None)
-    if not any(hmac.compare_digest(signature[half], witness.signature[half]) for half in halves):
         return None
     return f"store {store_id!r} has seen {evidence}" if store_id else f"a store has seen {evidence}"
 
