@@ -7,3 +7,5 @@
 - **Fix.** `StallTimer` excludes every gap of over 1 s in which the process did not run. The start rules are unchanged.
 - **Test.** `test_followers_serve_after_a_pause_of_all_replicas_while_the_leader_stays_paused`.
 - **Cost.** A stalled member is stopped later by the time for which its core was blocked.
+- **Tried and dropped.** A hang of all three disks for 28 s might stop the members in the same way, so a stall that all peers report was exempted. Its test passed without the change, because the members lost their leader,
+  which resets the timer. A member that hangs in an fsync keeps naming its leader, so another order of the hangs may still stop two of them.
