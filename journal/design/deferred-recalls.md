@@ -16,11 +16,11 @@ Two rules met: a pause is never refused, and a replica that knows of its rollbac
 
 The replica logs a recall, and its reply has `is_deferred`. The command line drops its ordinary record and writes one with a new command ID, which the table `deferrals` marks. It does so too if the old log
 refuses the admin token or an ID that the records know. A restore applies those records last, unless the trail has their IDs, so no clock is compared and a second restore repeats nothing. 0.4.0 names
-such a record as interrupted. If the present disk returns instead, `status` names the recall until it is repeated. A pause on the pages that a later epoch overrides is applied again in the same way.
+such a record as interrupted. If the present disk returns instead, `status` names the recall until it is repeated. Any other recall that a later epoch overrides is applied again in the same way.
 
 The command exits with 0, because the recall is durable and need not be repeated, as for a store that is offline. It prints only that the recall is not in effect.
 
 ## What it does not do
 
 - A recall through the API or the pages is only in the rolled-back log and its `settings.backup`, and the merge orders it by logged time. An image whose clock is behind can lose against a later resume.
-- One through the API that a later epoch overrides is named, not applied. The API, the pages and a user's file outside the deployment directory cannot recall an ID that the old log lacks.
+- The API, the pages and a user's file outside the deployment directory cannot recall an ID that the old log lacks.

@@ -26,5 +26,5 @@ An entry that lists only its first 1,000 stores claims the unlisted ones for the
 ## What it does not do
 
 - Order is by logged time, so a wrong clock on one side can reverse two changes of one field.
-- If the rollback goes to before a restore, the numbers do not collide, and the lost epoch wins a field that both have set. A clock cannot be trusted across a restore, so the restore names that change instead.
+- If the rollback goes to before a restore, the numbers do not collide, and the lost epoch wins a field that both have set. A clock cannot be trusted across a restore, so the restore names that change instead, or [repeats it](deferred-recalls.md) if it is a recall.
 - Witnesses still compare counts and positions. A rollback that has caught up in both before any store connects is seen only by `status`, through `changes.sqlite`.

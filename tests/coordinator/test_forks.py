@@ -11,6 +11,7 @@ from hypothesis import given, strategies
 from fedbandit.admin.operator_records import ChangeRecords
 from fedbandit.coordinator.audit.id_lists import pack_ids, unpack_ids
 from fedbandit.coordinator.operator_changes import changes
+from fedbandit.coordinator.operator_changes.operator_commands import plan_change
 from fedbandit.coordinator.restore import settings_report
 from fedbandit.coordinator.restore.epochs import capture_settings, get_store_settings
 from fedbandit.coordinator.restore.restoration import RestoreSources, restore_state
@@ -266,6 +267,43 @@ def test_change_in_a_log_from_before_a_restore_is_named_once_if_the_later_epoch_
     (entry,) = fork.start_epoch().overridden
     assert b'"value":3.0' in entry.head and fork.chain.state.catalogue.offers[1].is_paused
     assert not fork.start_epoch().overridden
+
+
+@pytest.mark.parametrize(
+    ("earlier", "recall"),
+    [
+        (changes.UpdateOffers(("tea",), is_paused=False), changes.UpdateOffers(("tea", "coffee"), is_paused=True)),
+        (changes.UpsertOffers((Offer("tea"),)), changes.RetireOffers(("tea",))),
+        (changes.SetStoreToken("a", hash_token("new")), changes.SetStoreToken("a", None)),
+        (changes.SetExcluded("a", False), changes.SetExcluded("a", True)),
+    ],
+)
+def test_unrecorded_recall_in_a_log_from_before_a_restore_wins_over_the_later_epoch(tmp_path, earlier, recall):
+    fork = Fork(tmp_path)
+    fork.start_epoch()
+    for change in (recall, earlier):
+        fork.apply_change(change)
+    fork.save_settings()
+    fork.roll_back()
+    fork.apply_change(recall, is_recorded=False)
+    for _ in range(2):
+        assert not fork.start_epoch().overridden
+        summary = plan_change(fork.chain.state, recall).summary
+        assert not (summary.updated_count or summary.retired_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two histories are ordered by their logged times")
+def test_unrecorded_pause_on_an_image_with_an_old_clock_wins_over_an_earlier_resume(tmp_path):
+    fork = Fork(tmp_path)
+    image_time_s = fork.chain.time_s
+    for is_paused in (True, False):
+        fork.apply_change(changes.UpdateOffers(("tea",), is_paused=is_paused))
+    fork.save_settings()
+    fork.roll_back()
+    fork.chain.time_s = image_time_s
+    fork.apply_change(changes.UpdateOffers(("tea",), is_paused=True), is_recorded=False)
+    fork.start_epoch()
+    assert fork.chain.state.catalogue.offers[0].is_paused
 
 
 def test_change_in_a_new_epoch_keeps_the_copy_that_the_epoch_lacks(tmp_path):

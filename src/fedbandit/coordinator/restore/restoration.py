@@ -115,7 +115,8 @@ def restore_state(
     _merge_forks(state, recovery, forked_copies, forked_records, recorded, report)
     merged_ids = {entry.command_id for entry in state.audit_trail} - unmerged_ids
     overridden = _list_newly_overridden(state.audit_trail, trails, merged_ids)
-    _apply_deferred(state, recovery, [*convert_overridden_recalls(overridden), *sources.records], report)
+    recalls = [*convert_overridden_recalls(overridden, state.audit_trail), *sources.records]
+    _apply_deferred(state, recovery, recalls, report)
     report.overridden = _list_newly_overridden(state.audit_trail, trails, merged_ids) if report.deferred else overridden
     if admin_token_hash is not None:
         state.admin_token_hash, recovery.admin_token_epoch = admin_token_hash, state.version.epoch
