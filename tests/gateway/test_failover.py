@@ -5,6 +5,7 @@ import contextlib
 import typing
 
 import msgspec
+import pytest
 
 from fedbandit.server.channel import Channel
 from fedbandit.server.core_link import Window
@@ -104,6 +105,50 @@ def test_open_requests_move_from_a_silent_replica_and_return_to_the_preferred_on
     monkeypatch.setattr(link_module, "MAX_STALLED_INTERVAL_COUNT", 10_000)
     monkeypatch.setattr(link_module, "STABLE_LINK_S", 0.1)
     run_with_link(check_failover)
+
+
+def test_open_requests_move_before_the_silence_timeout_if_another_replica_answers(monkeypatch):
+    async def check_failover(link, first, second, statuses):
+        first.is_silent = True
+        await wait_until(lambda: second.request_ids == [0, 1])
+        await first.channel.closed.wait()
+
+    for name in ("MAX_SILENT_INTERVAL_COUNT", "MAX_STALLED_INTERVAL_COUNT"):
+        monkeypatch.setattr(link_module, name, 10_000)
+    run_with_link(check_failover)
+
+
+def test_link_stays_if_its_replica_answers_before_the_other_one(monkeypatch):
+    async def check_link(link, first, second, statuses):
+        first.is_silent = second.is_silent = True
+        await wait_until(lambda: second.channel)
+        first.is_silent = False
+        first.channel.send((0, Response(200)))
+        first._send_grants(first.channel)
+        await wait_until(lambda: statuses)
+        second.is_silent = False
+        second._send_grants(spare := second.channel)
+        await spare.closed.wait()
+        assert first.request_ids == [0, 1, 2] and not second.request_ids and not first.channel.closed.is_set()
+
+    for name in ("CONNECT_TIMEOUT_S", "MAX_SILENT_INTERVAL_COUNT", "MAX_STALLED_INTERVAL_COUNT"):
+        monkeypatch.setattr(link_module, name, 10_000)
+    run_with_link(check_link)
+
+
+@pytest.mark.parametrize("cause", ["busy core", "congestion"])
+def test_link_does_not_move_early_from_a_busy_core_or_on_a_congested_path(monkeypatch, cause):
+    async def check_link(link, first, second, statuses):
+        if cause == "congestion":
+            monkeypatch.setattr(link._congestion, "end_ping", lambda: None)
+            link._congestion.request_count, first.is_silent = 100, True
+        first.is_core_frozen = True
+        await wait_until(lambda: link._connection.silent_count > 2 * link_module.MAX_IDLE_INTERVAL_COUNT)
+        assert second.channel is None
+
+    for name in ("MAX_SILENT_INTERVAL_COUNT", "MAX_STALLED_INTERVAL_COUNT"):
+        monkeypatch.setattr(link_module, name, 10_000)
+    run_with_link(check_link)
 
 
 def test_silent_replicas_do_not_delay_the_failover_by_their_connection_timeout(monkeypatch):

@@ -55,6 +55,9 @@ NEXT_ADDRESS_DELAY_S = 0.3
 """An attempt that takes longer goes on beside one to the next replica, as in RFC 8305."""
 MAX_SILENT_INTERVAL_COUNT = 6
 """Intervals are counted, so that a busy or paused gateway does not leave a replica that works."""
+MAX_IDLE_INTERVAL_COUNT = 3
+"""Without any byte. The replica's worker answers a ping in each interval, however busy its core is. The link then moves
+if another replica answers first, so it has moved when the election ends."""
 MAX_STALLED_INTERVAL_COUNT = 15
 """Without a response to any request. A replica that is cut off from its peers goes on granting for several seconds."""
 MAX_TIMEOUT_FACTOR = 8
@@ -90,7 +93,9 @@ class _Connection(Channel):
         self.end_reason = "the connection was closed"
         self.grant = Grant(None)
         self.has_answered = asyncio.Event()
-        self.silent_count = self.stalled_count = 0
+        self.silent_count = self.stalled_count = self.idle_count = 0
+        self.is_idle = asyncio.Event()
+        """Set from `MAX_IDLE_INTERVAL_COUNT` on, until the next byte arrives."""
         self.needed_factor = 0.0
         """The highest ratio of either count to its limit, since it was last reset."""
         self._on_response = on_response
@@ -108,6 +113,8 @@ class _Connection(Channel):
         self.has_answered.set()
 
     def data_received(self, data: bytes) -> None:
+        self.idle_count = 0
+        self.is_idle.clear()
         super().data_received(data)
         if self.has_partial_frame:  # A grant arrives whole.
             self.silent_count = self.stalled_count = 0
@@ -187,7 +194,7 @@ class RemoteCoreLink:
                 outage_timer.cancel()
                 random.shuffle(addresses)  # The workers of a lost replica spread over the others.
                 addresses.sort(key=connection.address.__eq__)
-                connection = await self._use_connection(connection)
+                connection = await self._use_connection(connection, addresses[:-1])
                 outage_timer = loop.call_later(MAX_OUTAGE_S, self._refuse_requests)
             await asyncio.sleep((RETRY_DELAY_S if self._is_serving else OUTAGE_RETRY_DELAY_S) * random.random())
 
@@ -243,8 +250,8 @@ class RemoteCoreLink:
             self._log_error(address, connection.end_reason)
         return None
 
-    async def _use_connection(self, connection: _Connection) -> _Connection | None:
-        """Return once `connection` has ended, with a connection to the preferred replica if that has replaced it."""
+    async def _use_connection(self, connection: _Connection, others: Sequence[ReplicaAddress]) -> _Connection | None:
+        """Return once `connection` has ended, with the connection that has replaced it, if there is one."""
         logger.info("using the replica at %s", connection.address)
         self._errors.pop(connection.address, None)
         self._connection, self._is_serving = connection, True
@@ -252,15 +259,19 @@ class RemoteCoreLink:
         self._unsent_ids = deque(
             sorted(self._requests, key=lambda each: type(self._requests[each].request) is not HoldQuery)
         )
-        replacement = asyncio.create_task(self._return_to_preferred(connection))
-        await self._watch_connection(connection)
+        preferred = asyncio.create_task(self._return_to_preferred(connection))
+        responsive = asyncio.create_task(self._leave_idle_replica(connection, others))
+        try:
+            await self._watch_connection(connection)
+        finally:
+            replacements = [task.result() for task in (preferred, responsive) if not task.cancel()]
         self._connection = None
         self._congestion.cancel_ping()
-        if replacement.done():
-            return replacement.result()
-        replacement.cancel()
-        self._log_error(connection.address, connection.end_reason)
-        return None
+        if not preferred.done():
+            self._log_error(connection.address, connection.end_reason)
+        for spare in replacements[1:]:
+            spare.end("another replica was as fast")
+        return replacements[0] if replacements else None
 
     async def _watch_connection(self, connection: _Connection) -> None:
         core_cpu_s = connection.grant.core_cpu_s
@@ -281,6 +292,9 @@ class RemoteCoreLink:
     def _check_timeouts(self, connection: _Connection) -> None:
         sent_count = self.get_queue_length() - len(self._unsent_ids)
         connection.silent_count += 1
+        connection.idle_count += 1
+        if connection.idle_count >= MAX_IDLE_INTERVAL_COUNT:
+            connection.is_idle.set()
         connection.stalled_count = connection.stalled_count + 1 if sent_count else 0
         self._unanswered_count = self._unanswered_count + 1 if self.get_queue_length() else 0
         silent_factor = connection.silent_count / MAX_SILENT_INTERVAL_COUNT
@@ -300,12 +314,28 @@ class RemoteCoreLink:
             while self._timeout_factor > max(1, 4 * connection.needed_factor):  # Half of it remains as a margin.
                 self._timeout_factor //= 2
             connection.needed_factor = 0.0
-            is_healthy = self._timeout_factor == 1 and self._congestion.request_count == MAX_CORE_QUEUE_LENGTH
-            if connection.address == self._addresses[0] or not is_healthy or self._congestion.is_backlogged:
+            if connection.address == self._addresses[0] or not self._is_healthy():
                 continue
             if preferred := await self._connect(self._addresses[0]):
                 connection.end("the preferred replica has returned")
                 return preferred
+
+    async def _leave_idle_replica(self, connection: _Connection, others: Sequence[ReplicaAddress]) -> _Connection:
+        """Another replica's grant shows that the cause is neither this process nor its network."""
+        while True:
+            await connection.is_idle.wait()
+            if self._is_healthy() and (replacement := await self._connect_any(others)):
+                if connection.is_idle.is_set():
+                    connection.end("it is silent, and another replica answers")
+                    self._timeout_factor = min(2, MAX_TIMEOUT_FACTOR)
+                    return replacement
+                replacement.end("the first replica has answered")
+            await asyncio.sleep(GRANT_INTERVAL_S)
+
+    def _is_healthy(self) -> bool:
+        """On a congested link a move would discard the backlog, and a retransmission can exceed a short timeout."""
+        has_full_window = self._congestion.request_count == MAX_CORE_QUEUE_LENGTH
+        return self._timeout_factor == 1 and has_full_window and not self._congestion.is_backlogged
 
     def _log_error(self, address: ReplicaAddress, reason: str) -> None:
         if self._errors.get(address) != reason:
