@@ -231,3 +231,37 @@ def test_capture_in_steps_has_the_settings_of_its_start(monkeypatch, store_ids):
     coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, ("c", "b")))
     expected = capture_settings(coordinator.state, store_ids)
     assert asyncio.run(capture_during_changes()) == expected
+
+
+@pytest.mark.parametrize("cause", ["delay", "operator's change"])
+def test_burst_of_first_contacts_is_written_after_the_longest_delay_or_with_a_change(config, monkeypatch, cause):
+    async def wait_for_contacts(store_ids):
+        await asyncio.to_thread(wait_until, lambda: set(read_settings_file(config).contacts) == store_ids)
+
+    async def run_mirror():
+        task = asyncio.create_task(SettingsMirror(InMemoryGroupCommit(coordinator), config).run())
+        await asyncio.to_thread(wait_until, lambda: coordinator.state.mirrored_changes)
+        coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, ("a",)))
+        clock.now_s += settings_mirror.MAX_DELAY_S / 2
+        await wait_for_contacts({"a"})
+        read_count = clock.read_count
+        await asyncio.to_thread(wait_until, lambda: clock.read_count > read_count + 5)
+        coordinator.apply(Tick("replica", 1, coordinator.state.time_ms, ("b", "c")))
+        clock.now_s, read_count = clock.now_s + settings_mirror.MAX_DELAY_S / 2, clock.read_count
+        await asyncio.to_thread(wait_until, lambda: clock.read_count > read_count + 5)
+        assert set(read_settings_file(config).contacts) == {"a"}
+        if cause == "delay":
+            clock.now_s += settings_mirror.MAX_DELAY_S
+        else:
+            coordinator.apply_change(SetStoreToken("a", None))
+        await wait_for_contacts({"a", "b", "c"})
+        task.cancel()
+
+    def read_clock():
+        clock.read_count += 1
+        return clock.now_s
+
+    coordinator, clock = InMemoryCoordinator(), SimpleNamespace(now_s=0.0, read_count=0, monotonic=read_clock)
+    monkeypatch.setattr(settings_mirror, "time", clock)
+    monkeypatch.setattr(settings_mirror, "MAX_UNPACED_STORE_COUNT", 1)
+    asyncio.run(run_mirror())

@@ -8,6 +8,7 @@ Invariants:
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -223,11 +224,15 @@ class SettingsMirror:
         return has_new_rounds or state.change_position != state.mirrored_changes.get(self._config.name)
 
     async def run(self) -> None:
-        next_write_s = 0.0
+        next_write_s, first_change_s = 0.0, math.inf
         while True:
             state, start_s = self._machine.state, time.monotonic()
             is_expired = self._last_write is None or start_s >= self._last_write.expiry_s
-            has_changes = self._cursor.has_changes(state) and start_s >= next_write_s
+            if has_changes := self._cursor.has_changes(state):
+                first_change_s = min(first_change_s, start_s)
+                if self._cursor.count_new_contacts(state) > MAX_UNPACED_STORE_COUNT:  # The storm goes first.
+                    next_write_s = max(next_write_s, first_change_s + MAX_DELAY_S)
+                has_changes = start_s >= next_write_s
             is_urgent = (state.change_position, state.quotas.round_count) != (
                 self._mirrored_position,
                 self._mirrored_round_count,
@@ -241,7 +246,7 @@ class SettingsMirror:
                     continue
                 if self._last_write is None:
                     await asyncio.sleep(POLL_INTERVAL_S)
-                self.error, end_s = None, time.monotonic()
+                self.error, first_change_s, end_s = None, math.inf, time.monotonic()
                 next_write_s = end_s + min(POLL_INTERVAL_S + (end_s - start_s) / MAX_DUTY_CYCLE, MAX_DELAY_S)
             elif self._is_report_due(state):
                 counts = self._mirrored_round_count, self._count_replicas()

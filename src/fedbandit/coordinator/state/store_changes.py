@@ -24,6 +24,9 @@ class StoreChangeCursor:
         position = (state.version.epoch, state.settings_revision, len(state.contacts))
         return state is not self._state or position != (self._epoch, self._settings_revision, self._contact_count)
 
+    def count_new_contacts(self, state: CoordinatorState) -> int:
+        return len(state.contacts) - self._contact_count
+
     def read_store_ids(self, state: CoordinatorState) -> list[str] | None:
         """Return the stores that have changed since the last call, or None if any may have.
 
@@ -31,7 +34,7 @@ class StoreChangeCursor:
         """
         changed_ids = list_changed_store_ids(state, self._settings_revision)
         is_known = state is self._state and state.version.epoch == self._epoch
-        new_contact_count = len(state.contacts) - self._contact_count
+        new_contact_count = self.count_new_contacts(state)
         self._state, self._epoch = state, state.version.epoch
         self._settings_revision, self._contact_count = state.settings_revision, len(state.contacts)
         if not is_known or changed_ids is None:
