@@ -1,6 +1,7 @@
 """A real client and the real state machine, joined by a fake link and a manual clock."""
 
 import functools
+import math
 import random
 import resource
 import signal
@@ -213,6 +214,7 @@ class FixedPlanner:
 
     cost = INCREMENT_COST
     can_download_early = True
+    next_event_s = math.inf
     match_level = None
     can_discard = True
     """After a restart or a long pause, an incomplete increment takes no more keyless decisions."""

@@ -33,6 +33,8 @@ MAX_SLOT_DELAY_REAL_S = 0.07
 """With `PERSIST_INTERVAL_REAL_S` and a commit, it is below a second."""
 PLAN_INTERVAL_S = 20.0
 MIN_PLAN_INTERVAL_REAL_S = 0.1
+PLAN_STEPS_PER_SLOT = 6
+"""A plan that starts or ends between two snapshots gets a step on this finer grid, which takes no snapshot."""
 
 
 class Engine:
@@ -80,7 +82,7 @@ class Engine:
                 self._is_slot_delayed = self.padding_end_s > self._next_persist_s
                 self.padding_end_s = max(self.padding_end_s, self._next_persist_s)
         self.reply_descriptor = self._exchanger.get_reply_descriptor()
-        next_step_s = min(self._get_next_request_s(), self._next_persist_s)
+        next_step_s = min(self._get_next_request_s(), self._next_persist_s, self._find_plan_step_s(now_s))
         if self._is_disconnection_due(now_s):
             next_step_s = now_s
         if self.store.decider.unsealed_count and get_earliest_seal_s(self.store, self._committer) <= now_s:
@@ -131,6 +133,13 @@ class Engine:
 
     def _find_snapshot_after_s(self, time_s: float) -> float:
         return find_next_slot_s(self._next_persist_s, PERSIST_INTERVAL_REAL_S * self._clock.scale, time_s)
+
+    def _find_plan_step_s(self, now_s: float) -> float:
+        """The grid keeps the times of single checkouts out of the time of a request."""
+        if not now_s < (event_s := self.store.decider.next_plan_event_s) < self._next_persist_s:
+            return math.inf
+        interval_s = PERSIST_INTERVAL_REAL_S * self._clock.scale / PLAN_STEPS_PER_SLOT
+        return find_next_slot_s(self._next_persist_s, interval_s, event_s)
 
     def _persist_if_due(self, now_s: float) -> None:
         if now_s >= self._next_persist_s:

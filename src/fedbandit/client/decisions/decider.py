@@ -192,6 +192,10 @@ class Decider:
         return self._planner.can_download_early
 
     @property
+    def next_plan_event_s(self) -> float:
+        return self._planner.next_event_s - self._timeline.campaign_offset_s
+
+    @property
     def unsealed_count(self) -> int:
         return len(self._shared)
 

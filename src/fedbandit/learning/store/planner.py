@@ -121,6 +121,8 @@ class StorePlanner:
 
     cost = 0
     """Of the present or next plan, in nanoepsilon. The store offers only checkouts whose account can pay it."""
+    next_event_s = math.inf
+    """When `advance` expects to start, complete or seal a plan, as of its last call. A prediction from public data."""
 
     def __init__(
         self, random_source: np.random.Generator, min_download_interval_s: float = 0.0, store_id: str = ""
@@ -167,7 +169,7 @@ class StorePlanner:
     def advance(self, status: SharingStatus) -> Seal | Discard | None:
         """Start, continue or end a plan. A `Seal` or a `Discard` ends it."""
         now_s, has_new_model = status.now_s, self._has_new_model
-        self._has_new_model = False
+        self._has_new_model, self.next_event_s = False, math.inf
         has_new_checkouts = self._count_checkouts(status, is_urgent=has_new_model)
         if not self._plan_offer_ids:
             if any(status.shared_counts.values()):
@@ -176,6 +178,7 @@ class StorePlanner:
             if has_new_checkouts and sharing.may_start_plan(status.view_age_s, status.earliest_seal_s - now_s):
                 self._start_plan(status)
             if not self._plan_offer_ids:
+                self._predict_first_plan(now_s)
                 return None
         if status.budget_left < self.cost or now_s < self._start_s - HOUR_S:  # The budget fell, or the clock was ahead.
             self.cancel_plan()
@@ -197,6 +200,10 @@ class StorePlanner:
                 self.cancel_plan()
             return None
         if now_s < max(self._seal_s + status.report_lag_s, status.earliest_seal_s):
+            if is_serving and self._queue:
+                self.next_event_s = now_s + len(self._queue) * (now_s - self._start_s) / served_count
+            elif now_s < self._seal_s:
+                self.next_event_s = self._seal_s
             return None
         offer_ids = tuple(offer_id for offer_id in self._plan_offer_ids if status.shared_counts.get(offer_id))
         self.cancel_plan()
@@ -279,6 +286,11 @@ class StorePlanner:
         self._checkout_count = self._keyless_count = self._unspent_count = 0
         self._counted_until_s = now_s
         return True
+
+    def _predict_first_plan(self, now_s: float) -> None:
+        missing_count = sharing.MIN_OBSERVED_CHECKOUT_COUNT - self._policy.checkout_count[0] - self._checkout_count
+        if self._checkout_count and missing_count > 0:
+            self.next_event_s = now_s + float(missing_count) * (now_s - self._counted_until_s) / self._checkout_count
 
     def _select_cost(self, status: SharingStatus) -> int:
         """A store with hardly any keys spends what its keyless account has left."""
