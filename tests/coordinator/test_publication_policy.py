@@ -38,21 +38,3 @@ def test_model_that_always_changes_stays_within_the_token_bucket():
     times_s = list_publication_times_s(create_model(30 * index, 5.0, rate) for index, rate in enumerate(rates))
     limit = publication_policy.MAX_PUBLICATIONS_PER_DAY
     assert np.count_nonzero(times_s >= DAY_S) == pytest.approx(limit, abs=1)
-
-
-@pytest.mark.parametrize(
-    ("row_counts", "interval_s", "expected_index"),
-    [
-        ([0, 300, 900, 1_700, 2_400, 3_000], 2, 4),
-        ([0, 10, 30, 60, 100, 140], 2, 1),
-        ([0, 300, 900, 1_700, 2_400, 3_000], 30, 1),
-    ],
-    ids=["launch", "few rows", "rare runs"],
-)
-def test_first_evidence_is_published_once_its_rows_stop_multiplying(row_counts, interval_s, expected_index):
-    policy = PublicationPolicy()
-    is_published = [
-        policy.accept_models([create_model(index * interval_s, 5.0, 0.3 if count else 0.04)], 0, count)
-        for index, count in enumerate(row_counts)
-    ]
-    assert is_published.index(True, 1) == expected_index

@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from fedbandit.coordinator.estimates import publisher
-from fedbandit.coordinator.state.commands import Tick
+from fedbandit.coordinator.estimates.estimation_job import EstimationResult, JobBuilder
+from fedbandit.coordinator.estimates.estimator_process import JobRunner
+from fedbandit.coordinator.state.commands import PublishEstimates, Tick
 from fedbandit.coordinator.state.logged_time import LoggedTime
 from fedbandit.replication.log import LogUnavailableError
 from tests.coordinator.harness import InMemoryCoordinator
@@ -85,3 +88,29 @@ def test_estimator_that_hangs_moves_the_leadership_at_its_first_timeout(monkeypa
         monkeypatch.setattr(publisher, name, value)
     asyncio.run(run_publisher())
     assert leader.transfers == [(1, "the estimator timed out")]
+
+
+@pytest.mark.parametrize(("has_change", "expected_counts"), [(False, [3_000]), (True, [900, 3_000])])
+def test_only_an_operators_change_starts_a_run_during_a_burst(monkeypatch, has_change, expected_counts):
+    async def answer_job(job, _rows):
+        merged_counts.append(job.basis.merged_count)
+        results.put_nowait(EstimationResult(PublishEstimates(state.estimates_revision, job.basis, None), 0.0))
+
+    async def advance_time(duration_s):
+        nonlocal now_s
+        now_s += duration_s
+        state.merged_count = int(np.interp(now_s, range(6), [0, 300, 900, 1_700, 2_600, 3_000]))
+        leader.coordinator.apply(Tick("replica", 1, start_ms + 1000 * int(now_s)))
+        if has_change and now_s >= 2 and not merged_counts:
+            state.change_count += 1
+        leader.is_leading = now_s < 5.5
+
+    leader, now_s, merged_counts, results = Leader(), 0.0, [], asyncio.Queue()
+    state = leader.coordinator.state
+    leader.coordinator.apply(JobRunner().run_job(JobBuilder(False).build_job(state)).command)
+    start_ms = state.time_ms
+    monkeypatch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda: now_s))
+    monkeypatch.setattr(publisher, "asyncio", SimpleNamespace(sleep=advance_time, timeout=asyncio.timeout))
+    channel = SimpleNamespace(send_with_attachment=answer_job)
+    asyncio.run(publisher._run_jobs(leader, JobBuilder(False), channel, results, 1.0))
+    assert merged_counts[: len(expected_counts)] == pytest.approx(expected_counts, rel=0.15)

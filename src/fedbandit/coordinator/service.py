@@ -148,7 +148,9 @@ class Coordinator:
             tasks.create_task(self._hold_reporter.run())
             tasks.create_task(grant_quotas(self.group_commit))
             tasks.create_task(convert_accounts(self._machine))
-            tasks.create_task(publish_estimates(self.group_commit, self.config.aggregator is not None))
+            tasks.create_task(
+                publish_estimates(self.group_commit, self.config.aggregator is not None, self.clock.scale)
+            )
             if self.config.aggregator is not None:
                 tasks.create_task(CohortDriver(self.group_commit, self.config.aggregator).run())
 

@@ -79,7 +79,7 @@ class JobRunner:
         segments, table = None, convert_rows(rows)
         if estimate := estimate_models(table, chain, self._fit):
             self._fit, self._mix_record = estimate.fit, estimate.mix_record
-            if self._publication.accept_models(estimate.models, job.basis.change_count, len(table)):
+            if self._publication.accept_models(estimate.models, job.basis.change_count):
                 segments = tuple(
                     map(SegmentEstimates, names, map(encode_model, estimate.models), estimate.cohort_rules)
                 )

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedbandit.learning.arrays import FloatArray
 from fedbandit.learning.view.demand import Demand
-from fedbandit.learning.view.model import MIN_DOWNLOAD_INTERVAL_S, SegmentModel
+from fedbandit.learning.view.model import SegmentModel
 from fedbandit.protocol.clock import DAY_S
 
 MIN_INTERVAL_SHARE, MAX_INTERVAL_SHARE = 0.2, 3.0
@@ -18,29 +18,21 @@ DEMAND_TOLERANCE = 0.5
 MAX_PUBLICATIONS_PER_DAY = 100.0
 PUBLICATION_BURST = 120.0
 """The refill rate and the capacity of a token bucket. A model of 60 offers takes about 1.3 KB."""
-MAX_EVIDENCE_GROWTH, MIN_BURST_ROW_COUNT = 0.5, 50
-"""A model waits while its rows grow by more than this share and this number from one run to the next, as at a launch.
-It would be outdated before a store may download another (journal/design/campaign-time.md)."""
 
 
 class PublicationPolicy:
     def __init__(self) -> None:
         self._published: list[SegmentModel] = []
         self._change_count = -1
-        self._last_run_s, self._row_count = -math.inf, 0
         self.bucket_full_s = 0.0
         """When the token bucket is full again."""
 
-    def accept_models(self, models: list[SegmentModel], change_count: int, row_count: int = 0) -> bool:
+    def accept_models(self, models: list[SegmentModel], change_count: int) -> bool:
         """Return whether `models` replace the last accepted ones. They do after each change by the operator."""
         now_s, token_s = models[0].prior.time_s, DAY_S / MAX_PUBLICATIONS_PER_DAY
-        is_burst = now_s - self._last_run_s < MIN_DOWNLOAD_INTERVAL_S and row_count - self._row_count > max(
-            MAX_EVIDENCE_GROWTH * self._row_count, MIN_BURST_ROW_COUNT
-        )
-        self._last_run_s, self._row_count = now_s, row_count
         if change_count == self._change_count:
             bucket_full_s, max_full_s = max(self.bucket_full_s, now_s) + token_s, now_s + PUBLICATION_BURST * token_s
-            if not self._is_due(models, may_publish=bucket_full_s <= max_full_s and not is_burst):
+            if not self._is_due(models, may_publish=bucket_full_s <= max_full_s):
                 return False
             self.bucket_full_s = min(bucket_full_s, max_full_s)
         self._published, self._change_count = models, change_count

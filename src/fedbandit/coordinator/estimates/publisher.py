@@ -9,6 +9,7 @@ import logging
 import math
 import time
 
+from fedbandit.coordinator.estimates.burst_detector import BurstDetector
 from fedbandit.coordinator.estimates.estimation_job import EstimationResult, JobBuilder
 from fedbandit.coordinator.state.commands import ReportEstimatorFailure
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
@@ -45,14 +46,14 @@ def is_estimator_needed(state: CoordinatorState) -> bool:
     return bool(state.accounts and (state.catalogue.offers or any(period.runs for period in state.results.periods)))
 
 
-def is_estimation_due(state: CoordinatorState) -> bool:
+def is_estimation_due(state: CoordinatorState, *, is_burst: bool = False) -> bool:
     basis = state.estimation_basis
     if state.logged_time.is_provisional or not is_estimator_needed(state):
         return False
     if state.change_count != basis.change_count or state.estimator_error or state.results.until_ms is None:
         return True
     elapsed_ms = state.time_ms - basis.time_ms
-    if elapsed_ms < ACTIVE_INTERVAL_MS:
+    if elapsed_ms < ACTIVE_INTERVAL_MS or is_burst:
         return False
     return state.merged_count != basis.merged_count or elapsed_ms >= _get_idle_interval_ms(state)
 
@@ -67,7 +68,9 @@ def _get_idle_interval_ms(state: CoordinatorState) -> float:
     return min(max_interval_ms, IDLE_INTERVAL_PER_DISTANCE * distance_ms)
 
 
-async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool) -> None:
+async def publish_estimates(
+    group_commit: GroupCommit[CoordinatorMachine], has_aggregator: bool, time_scale: float = 1.0
+) -> None:
     failed_basis, next_transfer_s = None, -math.inf
     while True:
         await group_commit.wait_for_leadership()
@@ -75,7 +78,9 @@ async def publish_estimates(group_commit: GroupCommit[CoordinatorMachine], has_a
         channel = Channel(EstimationResult, results.put_nowait)
         try:
             async with run_child(ESTIMATOR_NAME, None, channel):
-                jobs = asyncio.create_task(_run_jobs(group_commit, JobBuilder(has_aggregator), channel, results))
+                jobs = asyncio.create_task(
+                    _run_jobs(group_commit, JobBuilder(has_aggregator), channel, results, time_scale)
+                )
                 await _wait_for_jobs(jobs, channel)
         except OSError as error:
             logger.error("the estimator failed, and restarts in %s s: %r", RESTART_DELAY_S, error)
@@ -121,6 +126,7 @@ async def _run_jobs(
     builder: JobBuilder,
     channel: Channel,
     results: asyncio.Queue[EstimationResult],
+    time_scale: float,
 ) -> None:
     """Return when this replica stops leading, the epoch changes or the operator corrects the time."""
 
@@ -128,10 +134,11 @@ async def _run_jobs(
         return machine.state.version.epoch, machine.state.logged_time.correction_number
 
     machine = group_commit.replicated.machine
-    generation = get_generation()
+    generation, detector = get_generation(), BurstDetector()
     await asyncio.sleep(min(MAX_TAKEOVER_S, FIRST_JOB_DELAY_S_PER_STORE * len(machine.state.accounts)))
     while group_commit.is_leading and get_generation() == generation:
-        if not is_estimation_due(machine.state):
+        is_burst = detector.detect_burst(time_scale * time.monotonic(), machine.state.merged_count)
+        if not is_estimation_due(machine.state, is_burst=is_burst):
             await asyncio.sleep(POLL_INTERVAL_S)
             continue
         async for _ in pace_steps(builder.prepare_job(machine.state)):
