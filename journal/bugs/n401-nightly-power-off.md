@@ -15,7 +15,7 @@
   | 100, 20 | 606 | 800 | 800 |
   | 400, 5 | 272 | 272 | 272 |
 
-  These are the balances alone, without the learner, with closing times within 18 minutes of 22:00. The first version suspended only the private lease, and the fourth row stayed at 629.
+  These are the balances alone, without the learner, with closing times within 18 minutes of 22:00. The first version suspended only the private lease, and the fourth row stayed at 629. The script still printed 60 until the margin included two slots, which are 2.4 hours on its accelerated clock. It now prints 70.
 - **Rejected.** A lease that starts only when its print is due passes the script, but does nothing for rare customers. An fsync before each scarce print would put the disk, and a secret, into a checkout's time.
 - **Still open.** The first power-off with capped offers, and one at another time, forfeit the leases: `test_power_off_at_another_time_each_day_costs_no_print`.
 - **Test.** tests/client/test_leases.py.

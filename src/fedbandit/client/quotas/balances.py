@@ -251,7 +251,7 @@ class QuotaBalances(QuotaTable):
         max_sizes = np.maximum((MAX_LEASE_SHARE * quotas).astype(np.int64), 1) * is_active
         if is_closing:
             rows["durable_shared_limit"] = rows["step_shared_count"]
-        closing_s = self._power_offs.find_next_closing_s(campaign_s)
+        closing_s = self._power_offs.find_next_closing_s(campaign_s, step.clock_scale)
         self.may_unblock_many |= self._is_closing_period != (closing_s <= campaign_s)
         self._is_closing_period = closing_s <= campaign_s
         is_suspended = self._find_small_quotas(quotas, campaign_s) & self._is_closing_period

@@ -12,6 +12,8 @@ from fedbandit.protocol.clock import DAY_S, HOUR_S
 MIN_DOWNTIME_S = 4 * HOUR_S
 """A shorter one follows a crash or a restart, which says nothing about the next day."""
 MARGIN_S = 0.75 * HOUR_S
+RECORD_DELAY_REAL_S = 2.0
+"""Added to the margin. A record follows its checkout by a slot, and a lease ends a slot later."""
 RETENTION_S = 7.5 * DAY_S
 MAX_CLOSING_TIME_COUNT = 7
 
@@ -30,8 +32,9 @@ class PowerOffHistory(NamedTuple):
             times_s = (*times_s, self.last_checkout_s)[-MAX_CLOSING_TIME_COUNT:]
         return type(self)(times_s)
 
-    def find_next_closing_s(self, time_s: float) -> float:
+    def find_next_closing_s(self, time_s: float, clock_scale: float) -> float:
         """Return when the next closing period begins. That is at most `time_s` during one."""
-        phases_s = (each - MARGIN_S for each in self.closing_times_s if 0 < time_s - each < RETENTION_S)
+        margin_s = MARGIN_S + min(RECORD_DELAY_REAL_S * clock_scale, MIN_DOWNTIME_S)
+        phases_s = (each - margin_s for each in self.closing_times_s if 0 < time_s - each < RETENTION_S)
         starts_s = (time_s - (time_s - phase_s) % DAY_S for phase_s in phases_s)
-        return min((each if time_s < each + 2 * MARGIN_S else each + DAY_S for each in starts_s), default=math.inf)
+        return min((each if time_s < each + 2 * margin_s else each + DAY_S for each in starts_s), default=math.inf)
