@@ -47,9 +47,7 @@ EVENT_WINDOW_SHARE = 0.3
 
 @dataclass(frozen=True)
 class Settings:
-    storm_store_count: int
     hold_count: int
-    window_s: float
     replica_count: int
     cores_per_replica: int
     hold_core_count: int
@@ -111,9 +109,9 @@ class HardCase:
         config, share = self.front.admin_config, self.settings.first_url_share
         return Load(config.replica_urls, config.ca_certificate, exchanges, window_s, first_url_share=share)
 
-    def run_scenario(self, name: str) -> ScenarioResult:
+    def run_scenario(self, name: str, storm_store_count: int, window_s: float) -> ScenarioResult:
         settings, result, leader = self.settings, ScenarioResult(name), self.cluster.find_leader()
-        load = self.build_storm(settings.storm_store_count, settings.window_s) if name.startswith("storm") else None
+        load = self.build_storm(storm_store_count, window_s) if name.startswith("storm") else None
         self.wait_until_quiet()
         catalogue_count = self.get_count("recall_count")
 

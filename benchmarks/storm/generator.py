@@ -29,8 +29,6 @@ from fedbandit.server.https import raise_file_limit
 
 YOUNG_GENERATION_THRESHOLD = 1_000_000
 DUPLICATE_PROBABILITY = 0.1
-DEADLINE_S = 120.0
-"""A store gives up this long after its scheduled start."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +41,8 @@ class Load:
     lost_reply_probability: float = 0.0
     is_hedging: bool = True
     first_url_share: float | None = None
+    deadline_s: float = 120.0
+    """A store gives up this long after its scheduled start."""
 
     async def run_share(self, index: int, share_count: int, start_s: float) -> "LoadResult":
         exchanges = self.exchanges[index::share_count]
@@ -122,7 +122,7 @@ class _Generator:
         granted_s, hold_s = 0.0, PENDING_HOLD_S if exchange.increment.envelope else 0.0
         first_url, failure_count = failover.replica_url, 0
         upload, sections = exchange.upload_request, StoreSections(exchange.known)
-        while (attempt_s := time.time()) < scheduled_s + DEADLINE_S:
+        while (attempt_s := time.time()) < scheduled_s + load.deadline_s:
             retry_after_s = 0.0
             try:
                 with contextlib.closing(link):
