@@ -1,5 +1,6 @@
 """The large chain's stores and flyer, as a deployment and as the loads of `storm` and `propagation`."""
 
+import asyncio
 import contextlib
 import functools
 import multiprocessing
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 
 from benchmarks.large_chain.stores import Link, ProtocolStore
 from benchmarks.large_chain.workload import Workload, get_store_id
+from benchmarks.propagation.changes import Change
 from benchmarks.propagation.stores import WatchLoad
 from benchmarks.storm.chain import STORES_PER_PART, Chain
 from benchmarks.storm.exchanges import Exchange, build_exchange
@@ -50,9 +52,10 @@ def create_large_chain(directory: Path, workload: Workload, **deployment_options
     return Chain(deployment.replica_config_paths, deployment.admin_config, Catalogue(), tokens, [], configs[0], b"")
 
 
-def import_flyer(chain: Chain, workload: Workload, week: int) -> tuple[float, float]:
-    """Return the Unix times of the submission and of its acknowledgement."""
+def import_flyer(chain: Chain, workload: Workload, week: int, time_s: float = 0.0) -> Change:
+    """Submit it at the Unix time `time_s`, or at once if that has passed."""
     change = UpsertOffers(tuple(workload.list_offers(week)), retires_others=True)
+    time.sleep(max(0.0, time_s - time.time()))
     submitted_s = time.time()
     AdminClient(chain.admin_config).submit_change(change, is_confirmed=True)
     return submitted_s, time.time()
@@ -61,14 +64,15 @@ def import_flyer(chain: Chain, workload: Workload, week: int) -> tuple[float, fl
 def fetch_segment_sections(chain: Chain, workload: Workload) -> dict[str, KnownSections]:
     """Return, for each segment, what its first store knows after a download."""
 
+    async def download_view(index: int) -> tuple[str, KnownSections]:
+        store, config = ProtocolStore(get_store_id(index), chain.tokens[get_store_id(index)]), chain.admin_config
+        url = config.replica_urls[index % len(config.replica_urls)]
+        with contextlib.closing(Link(url, config.ca_certificate, Counter())) as link:
+            await store.download_view(link)
+        return workload.get_segment(index), store.sections.known
+
     async def download_views() -> dict[str, KnownSections]:
-        config, sections = chain.admin_config, {}
-        with contextlib.closing(Link(config.replica_urls[0], config.ca_certificate, Counter())) as link:
-            for index in range(workload.segment_count):
-                store = ProtocolStore(get_store_id(index), chain.tokens[get_store_id(index)])
-                await store.download_view(link)
-                sections[workload.get_segment(index)] = store.sections.known
-        return sections
+        return dict(await asyncio.gather(*map(download_view, range(workload.segment_count))))
 
     return uvloop.run(download_views())
 

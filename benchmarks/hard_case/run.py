@@ -116,14 +116,13 @@ class HardCase:
         catalogue_count = self.get_count("recall_count")
 
         def start_event(time_s: float) -> None:
-            if name.endswith("recall"):  # It reads the catalogue first.
+            if name.endswith("recall"):
                 result.change = submit_changes(self.chain, [time_s])[0]
-                return
-            time.sleep(max(0.0, time_s - time.time()))
-            if name.endswith("flyer"):
+            elif name.endswith("flyer"):
                 self._week += 1
-                result.change = import_flyer(self.chain, self.workload, self._week)
+                result.change = import_flyer(self.chain, self.workload, self._week, time_s)
             elif name.endswith("power-loss"):  # A stopped process neither answers nor closes its connections.
+                time.sleep(max(0.0, time_s - time.time()))
                 self.cluster.pause_replica(leader)
 
         if load is None:

@@ -11,7 +11,7 @@ import gzip
 import os
 import pickle
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import click
@@ -19,7 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.storm.chain import Chain, build_exchanges, create_chain
-from benchmarks.storm.exchanges import add_totals, sum_increments
+from benchmarks.storm.exchanges import Exchange, add_totals, sum_increments
 from benchmarks.storm.generator import Load, LoadResult, run_load
 from benchmarks.storm.monitor import Monitor
 from benchmarks.storm.summary import compare_totals, find_main_period_s, summarize_load, summarize_period
@@ -57,6 +57,21 @@ def load_object(path: Path):
     return pickle.loads(gzip.decompress(path.read_bytes()))
 
 
+def add_address_options(command: Callable) -> Callable:
+    command = click.option(
+        "--gateway", "gateways", type=(str, int), multiple=True, help="The host and port of one gateway."
+    )(command)
+    command = click.option("--port", "base_port", default=8443)(command)
+    return click.option("--host", "hosts", multiple=True, required=True, help="Once for each replica.")(command)
+
+
+def save_chain(directory: Path, chain: Chain, gateways: Iterable[tuple[str, int]]) -> None:
+    """Also write a directory for each host and port of `gateways`."""
+    deployment = DeploymentDirectory(directory / ADMIN_FILE_NAME)
+    urls = [write_gateway(deployment, f"gateway-{index + 1}", *each)[1].url for index, each in enumerate(gateways)]
+    save_object(directory / CHAIN_FILE_NAME, (chain, tuple(urls)))
+
+
 def load_chain(directory: Path) -> Chain:
     return load_object(directory / CHAIN_FILE_NAME)[0]
 
@@ -81,9 +96,7 @@ def main() -> None:
 
 @main.command("prepare")
 @directory_argument
-@click.option("--host", "hosts", multiple=True, required=True, help="Once for each replica.")
-@click.option("--port", "base_port", default=8443)
-@click.option("--gateway", "gateways", type=(str, int), multiple=True, help="The host and port of one gateway.")
+@add_address_options
 @click.option("--enrolled", "store_count", default=12_000)
 @click.option("--offers", "offer_count", default=60)
 @click.option("--workers", "worker_count", type=int, help="Per replica.")
@@ -91,9 +104,7 @@ def prepare_chain(directory: Path, hosts: tuple[str, ...], gateways: tuple[tuple
     """The gateways' directories are gateways/gateway-1 and so on."""
     options |= {"privacy": PrivacyConfig(epsilon=EPSILON), "upload_interval_s": 0}
     chain = create_chain(directory, exchange_count=0, replica_count=len(hosts), hosts=hosts, **options)
-    deployment = DeploymentDirectory(directory / ADMIN_FILE_NAME)
-    urls = [write_gateway(deployment, f"gateway-{index + 1}", *each)[1].url for index, each in enumerate(gateways)]
-    save_object(directory / CHAIN_FILE_NAME, (chain, tuple(urls)))
+    save_chain(directory, chain, gateways)
 
 
 @main.command("register")
@@ -128,6 +139,10 @@ def generate_load(
 ) -> None:
     chain = load_chain_for_stores(directory, gateway_count)
     exchanges = build_exchanges(chain, range(first_index + shard[0], first_index + store_count, shard[1]))
+    run_storm(chain, exchanges, result_path, start_s, **options)
+
+
+def run_storm(chain: Chain, exchanges: list[Exchange], result_path: Path, start_s: float | None, **options) -> None:
     load = Load(chain.admin_config.replica_urls, chain.admin_config.ca_certificate, exchanges, **options)
     result = run_load(load, sorted(os.sched_getaffinity(0)), start_s=start_s)
     save_object(result_path, (result, sum_increments(exchange.increment for exchange in exchanges)))
