@@ -8,11 +8,11 @@ from fedbandit.coordinator.caps.planning import plan_grants
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.replication.log import LogUnavailableError
+from fedbandit.replication.pacing import SLICE_S, wait_for_turn
 
 POLL_INTERVAL_S = 0.2
 MAX_IDLE_DUTY_CYCLE = 0.005
 """Of the checks that find nothing to grant, as for an offer whose limits leave it no store."""
-SLICE_S = PAUSE_S = 0.005
 
 
 async def grant_quotas(group_commit: GroupCommit[CoordinatorMachine]) -> None:
@@ -23,7 +23,7 @@ async def grant_quotas(group_commit: GroupCommit[CoordinatorMachine]) -> None:
         quotas, change_count = state.quotas, state.change_count
         for command in plan_grants(state):
             if command is None and (slice_s := time.thread_time() - start_s) > SLICE_S:
-                await asyncio.sleep(PAUSE_S)
+                await wait_for_turn()
                 busy_s, start_s = busy_s + slice_s, time.thread_time()
                 if machine.state.quotas is not quotas:  # A snapshot or a new epoch has replaced it.
                     break

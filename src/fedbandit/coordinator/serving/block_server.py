@@ -47,11 +47,11 @@ from fedbandit.learning.arrays import BoolArray, IndexArray
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.store_profile import EMPTY_PROFILE
 from fedbandit.replication.group_commit import GroupCommit
+from fedbandit.replication.pacing import wait_for_turn
 from fedbandit.server.hold_messages import TICKET_STATUS
 from fedbandit.server.http import CONTINUE_STATUS, Respond, Response
 
 CONVERSION_INTERVAL_S = 1.0
-CONVERSION_PAUSE_S = 0.001
 MAX_IDLE_WRITE_COUNT = 4_000
 """Of rows in one `CONVERSION_INTERVAL_S`. With more, the accounts are converted only when they are read."""
 MAX_CACHED_GROUP_COUNT = 4_096
@@ -333,4 +333,4 @@ async def convert_accounts(machine: CoordinatorMachine) -> None:
                 break
             accounts.convert_range(index, machine.state.segments)
             start = index + CONVERTED_ROW_COUNT
-            await asyncio.sleep(CONVERSION_PAUSE_S)
+            await wait_for_turn()
