@@ -52,7 +52,13 @@ class OfferStateBuilder:
             rules = withdrawals.list_pause_rules(np.flatnonzero(is_paused).tolist(), uses_existing_system=has_switched)
             return _join_pages(KeyType.INDEX, rules, pages)
 
-        return self._cache.ensure_value(("offer state", base.tag, catalogue.tag), build_state)
+        return self._cache.ensure_value(("offer state", base.key, catalogue.key), build_state)
+
+    def count_new_bytes(self, old: EncodedOffers, new: EncodedOffers) -> int:
+        """Return about the size of each segment's patch before its compression."""
+        return self._cache.ensure_value(
+            ("new bytes", old.key, new.key), lambda: (sum(map(len, set(new.items).difference(old.items))), 0)
+        )
 
     def describe_catalogue(self, catalogue: StoreCatalogue, key_type: KeyType) -> OfferState:
         """For a store whose catalogue is unknown."""

@@ -1,7 +1,7 @@
 """Selects the shared sections of a view that a reply carries. Each patch and offer state is compressed once.
 
 Invariants:
-- Every cached value is keyed by the tags of its inputs, so none can be stale. An eviction only costs bytes.
+- Every cached value is keyed by its inputs' tags or identities, so none can be stale. An eviction only costs bytes.
 - A reply that lacks a section gives the store something that it lacked.
 - A store that may serve a recalled offer learns that before it receives anything large.
 """
@@ -30,6 +30,10 @@ MAX_HELD_RECALL_BYTES = 600
 """Of sections. With the rest of the reply and its headers, a recall to a held download stays below 1 kB."""
 MAX_POLLED_RECALL_BYTES = 8_000
 """One second at 64 kbit/s. The store of any other request needs the rest of the view at once."""
+MAX_NOTICE_CHANGE_BYTES = 32_000
+"""With more bytes of new offers, a patch hardly fits into a notice."""
+MAX_NOTICE_HASHED_BYTES = 64 * 1024 * 1024
+"""Of all segments' catalogues. Their patches take about 0.1 s, which is worth saving each store a second request."""
 EMPTY_SECTION = Section.from_bytes(b"")
 
 
@@ -72,7 +76,7 @@ class SectionCache:
         if not self._bases.has_catalogue(catalogue):
             if self._bases.add_catalogue(catalogue):
                 self._cache.start_generation()
-            self._cache.reserved_bytes += RESERVED_COPY_COUNT * sum(map(len, catalogue.list_items()))
+            self._cache.reserved_bytes += RESERVED_COPY_COUNT * catalogue.offers.encoded_bytes
 
     def is_prepared(self, known: KnownSections, catalogue: StoreCatalogue) -> bool:
         """Return whether a reply to `known` needs neither a hash of `catalogue` nor a new patch."""
@@ -118,6 +122,23 @@ class SectionCache:
         if estimates is not None and (lacks_catalogue or not has_space):
             return ReplySections(None, None, None, part, lacks_catalogue, True)
         return ReplySections(None, estimates, None, part, lacks_catalogue)
+
+    def select_notice_without_patch(
+        self, known: KnownSections, catalogue: StoreCatalogue, segment_count: int
+    ) -> ReplySections | None:
+        """Return the offer state alone if the patches are large or slow to build. It needs no hash of `catalogue`."""
+        if known.catalogue_format <= WHOLE_STATE_FORMAT or known.served_epoch is None:
+            return None
+        if (base := self._bases.find_catalogue(known.catalogue_tag)) is None or base.offers is catalogue.offers:
+            return None
+        if (
+            catalogue.offers.encoded_bytes * segment_count <= MAX_NOTICE_HASHED_BYTES
+            and self._offer_states.count_new_bytes(base.offers, catalogue.offers) <= MAX_NOTICE_CHANGE_BYTES
+        ):
+            return None
+        state = self._offer_states.compare_catalogues(base, catalogue)
+        part = state.select_part(known.offer_state_tag, MAX_HELD_RECALL_BYTES, known.max_part_bytes)
+        return None if part is None else ReplySections(offer_state=part, lacks_catalogue=True, lacks_estimates=True)
 
     def select_notice(self, known: KnownSections, catalogue: StoreCatalogue, epoch: int) -> ReplySections | None:
         """Return None unless `catalogue` may withhold an offer, and the store takes it without a model."""

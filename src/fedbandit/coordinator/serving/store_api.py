@@ -262,9 +262,11 @@ def build_notice(
     state: CoordinatorState, audience: Audience, known: KnownSections, witness_key: bytes = b""
 ) -> messages.ViewReply | None:
     """Return the reply that brings a recall to every held download with `audience` and `known`, if there is one."""
-    if has_current_catalogue(state, audience, known):
-        return None
-    if (sections := _section_cache.select_notice(known, get_catalogue(state, audience), state.version.epoch)) is None:
+    catalogue = state.get_segment_catalogue(audience.segment, audience.is_holdout)
+    sections = _section_cache.select_notice_without_patch(known, catalogue, len(state.list_populated_segments()))
+    if sections is None and not has_current_catalogue(state, audience, known):
+        sections = _section_cache.select_notice(known, catalogue, state.version.epoch)
+    if sections is None:
         return None
     return messages.ViewReply(
         _assemble_view(state, sections, Checksum(), build_witness(state, None, witness_key)), None

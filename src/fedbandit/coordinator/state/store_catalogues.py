@@ -48,6 +48,11 @@ class EncodedOffers:
     """Stands for it in a cache, without keeping it in memory."""
 
     @functools.cached_property
+    def encoded_bytes(self) -> int:
+        """About the size of each segment's catalogue."""
+        return sum(map(len, self.common_items))
+
+    @functools.cached_property
     def paused_items(self) -> list[bytes]:
         items = [encode_offer(replace(self.decode_offer(index), is_paused=True)) for index in range(len(self.items))]
         self.byte_count += sum(map(len, items))
@@ -85,6 +90,8 @@ class StoreCatalogue:
     own_indexes: IndexArray
     """Of the offers whose `segments` name the stores' segment."""
     uses_existing_system: bool
+    key: object = field(default_factory=object)
+    """Stands for it in a cache, without the time for its `tag`."""
 
     @functools.cached_property
     def tag(self) -> bytes:
