@@ -19,7 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.large_chain.stores import HOLD, ProtocolStore
-from benchmarks.large_chain.workload import WEEK_S, Workload, get_store_id
+from benchmarks.large_chain.workload import POSITIVE, WEEK_S, Workload, add_workload_options, get_store_id
 from benchmarks.rotation import build_increment
 from benchmarks.storm.core_time import MODEL_BYTES_PER_OFFER, REPLICA_COUNT, WORKER_COUNT, ReadyCoordinator
 from fedbandit.admin.deployment import DeploymentOptions, create_deployment
@@ -27,12 +27,13 @@ from fedbandit.coordinator.caps.planning import plan_grants
 from fedbandit.coordinator.caps.records import ClaimQuotas
 from fedbandit.coordinator.caps.transitions import record_mirrored_rounds
 from fedbandit.coordinator.operator_changes.change_api import check_new_command
-from fedbandit.coordinator.operator_changes.changes import Change, Enrolment, UpdateOffers, UpsertOffers
+from fedbandit.coordinator.operator_changes.changes import Change, Enrolment, UpdateOffers, UpsertOffers, UpsertStores
 from fedbandit.coordinator.operator_changes.consequences import list_consequences
 from fedbandit.coordinator.serving import store_api
 from fedbandit.coordinator.serving.block_link import BlockLink
 from fedbandit.coordinator.state import genesis
 from fedbandit.coordinator.state.account_table import CONVERTED_ROW_COUNT
+from fedbandit.coordinator.state.accounts import Budget
 from fedbandit.coordinator.state.commands import ApplyChange, EstimationBasis, PublishEstimates, SegmentEstimates, Tick
 from fedbandit.coordinator.state.machine import CoordinatorMachine
 from fedbandit.learning.view.model import FORMAT_VERSION as MODEL_FORMAT
@@ -40,6 +41,7 @@ from fedbandit.protocol import messages
 from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.limits import DEFAULT_MAX_INCREMENT_COUNT
 from fedbandit.protocol.quotas import QuotaHolder, ReportedHolder, classify_rate
 from fedbandit.replication.group_commit import GroupCommit
 from fedbandit.server.config import load_replica_config
@@ -48,7 +50,6 @@ from fedbandit.server.http import Response, hash_token
 from fedbandit.server.overload import reduce_garbage_collection
 from fedbandit.server.shared_ranges import SharedRanges
 
-POSITIVE, COUNT = click.IntRange(1), click.IntRange(0)
 ROUNDS_PER_TICK = 50
 TEMPLATE_COUNT = 500
 
@@ -161,7 +162,8 @@ class Replica:
     def apply_change(self, name: str, change: Change, stores: Sequence[ProtocolStore]) -> None:
         """Print the time of each step from its submission to the notices for `stores`."""
         state, command = self.machine.state, ApplyChange(name, b"", change, keeps_period_start=True)
-        knowns = {state.accounts.get_settings(store.store_id).segment: store.known for store in stores}
+        knowns = {state.accounts.get_settings(store.store_id).segment: store.sections.known for store in stores}
+        self.apply_tick(state.time_ms + 1_000)
         self.counts.clear()
         with self.measure_phase("check"):
             check_new_command(state, command)
@@ -210,6 +212,7 @@ def create_replica(workload: Workload) -> Replica:
         ],
         profiles={store_id: workload.get_profile(index) for index, store_id in enumerate(store_ids)},
     )
+    state.default_budget = Budget(10**14, None, DEFAULT_MAX_INCREMENT_COUNT)
     machine.state, source = genesis.decode_state(genesis.encode_state(state)), random.Random(0)
     for store_id in store_ids:
         holder = QuotaHolder(source.randbytes(8), classify_rate(source.lognormvariate(7.0, 0.8)), True)
@@ -217,13 +220,15 @@ def create_replica(workload: Workload) -> Replica:
         replica.apply_command(ClaimQuotas(store_id, hash_token(store_id), holder, (0, 0)))
     for start in range(0, workload.store_count, CONVERTED_ROW_COUNT):
         machine.state.accounts.convert_range(start, machine.state.segments)
+    machine.state.get_store_index()
     return replica
 
 
 async def run_phases(workload: Workload, active_count: int, round_size: int) -> None:
     replica, model_bytes = create_replica(workload), MODEL_BYTES_PER_OFFER * workload.offer_count
     state = replica.machine.state
-    stores = [ProtocolStore(each, each) for each in random.Random(0).sample(state.accounts.store_ids, active_count)]
+    accounts = random.Random(0).sample(state.accounts.settings, active_count)
+    stores = [ProtocolStore(each.store_id, each.store_id, state.get_store_catalogue(each).tag) for each in accounts]
     lasting = state.catalogue.offers[workload.offer_count // 2 :]
     increments = [build_increment(get_store_id(x), 1, lasting, workload.clock.origin_s) for x in range(TEMPLATE_COUNT)]
     reduce_garbage_collection()
@@ -243,7 +248,7 @@ async def run_phases(workload: Workload, active_count: int, round_size: int) -> 
     async def report_generation(store: ProtocolStore) -> None:
         holder = replica.holders[store.store_id]
         replica.holders[store.store_id] = holder = replace(holder, generation=holder.generation + 1)
-        request = messages.ViewRequest(store.store_id, replace(store.known, quota_holder=holder), hold=HOLD)
+        request = messages.ViewRequest(store.store_id, replace(store.sections.known, quota_holder=holder), hold=HOLD)
         await replica.post(messages.VIEW_PATH, store.token, request)
 
     def import_flyer(week: int) -> None:
@@ -254,9 +259,6 @@ async def run_phases(workload: Workload, active_count: int, round_size: int) -> 
 
     replica.grant_quotas()
     replica.publish_models(model_bytes)
-    for store in stores:
-        tag = state.get_store_catalogue(state.accounts.get_settings(store.store_id)).tag
-        store.known = replace(store.known, catalogue_tag=tag, served_epoch=state.version.epoch)
     await run_phase("first contact", hold_download)
     for number in (1, 2):
         replica.publish_models(model_bytes)
@@ -266,6 +268,12 @@ async def run_phases(workload: Workload, active_count: int, round_size: int) -> 
     offer = next(each for each in lasting if not each.segments)
     replica.apply_change("recall", UpdateOffers((offer.offer_id,), is_paused=True), stores)
     await run_phase("exchange after a recall", upload_increment)
+    for name, store_id in (("enrolment", get_store_id(workload.store_count)), ("store's move", get_store_id(0))):
+        enrolment = Enrolment(store_id, workload.get_segment(0), hash_token(store_id), 10**14, None)
+        profile = replace(workload.get_profile(1), tags=()) if store_id in state.accounts else workload.get_profile(1)
+        replica.apply_change(
+            name, UpsertStores((enrolment,), {store_id: profile}, state.catalogue.utc_offsets_s), stores
+        )
     import_flyer(1)
     await run_phase("exchange after a flyer", upload_increment)
     replica.grant_quotas()
@@ -276,14 +284,9 @@ async def run_phases(workload: Workload, active_count: int, round_size: int) -> 
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
-@click.option("--stores", "store_count", type=POSITIVE, default=120_000)
+@add_workload_options
 @click.option("--active", "active_count", type=POSITIVE, default=20_000, help="The stores that send requests.")
 @click.option("--round-size", type=POSITIVE, default=660, help="Requests per replica and round.")
-@click.option("--segments", "segment_count", type=click.IntRange(1, 256), default=64)
-@click.option("--offers", "offer_count", type=click.IntRange(40), default=600)
-@click.option("--capped", "capped_count", type=COUNT, default=200)
-@click.option("--tagged", "tagged_count", type=COUNT, default=300)
-@click.option("--payload", "payload_length", type=click.IntRange(7, 2_000), default=300, help="In characters.")
 def main(active_count: int, round_size: int, **sizes: int) -> None:
     workload = Workload(clock=Clock(1.0, time.time()), **sizes)
     asyncio.run(run_phases(workload, min(active_count, workload.store_count), round_size))

@@ -23,6 +23,7 @@ from fedbandit.coordinator.operator_changes.changes import (
     SetCampaign,
     UpsertOffers,
     UpsertStores,
+    is_recall,
 )
 from fedbandit.coordinator.operator_changes.consequences import Confirmation, check_consequences, list_consequences
 from fedbandit.coordinator.reporting.forwarding import ReportForwarder
@@ -140,6 +141,7 @@ class Coordinator:
 
     async def run(self) -> None:
         await self._settings_mirror.report_settings()
+        self.state.get_store_index()  # It reads every account, which would later stall the stores.
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._settings_mirror.run())
             tasks.create_task(self._clock_reporter.run())
@@ -165,7 +167,8 @@ class Coordinator:
                 command = replace(command, checked_position=self.state.change_position)
             # A committed command that does not decode would stop every replica.
             command = decode_message(encode_message(command), ApplyChange)
-            await self.group_commit.confirm_state()  # Answers the stores that waited while a large change was decoded.
+            if not is_recall(command.change):  # Answer the stores that waited while a large change was checked.
+                await self.group_commit.confirm_state()
             await self.group_commit.commit(command)
             if command.checked_position in (None, self.state.change_position):
                 break

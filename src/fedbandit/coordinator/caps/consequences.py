@@ -132,11 +132,9 @@ def _describe_offer_changes(
                 paired.append(new)
     if not (limited or paired):
         return
-    tranches = _list_tranches(state)
-    selector = _build_selector(state, state.accounts.settings if limited else ())
-    counts = {}
+    tranches, index, counts = _list_tranches(state), state.get_store_index(), {}
     for old, new in limited:
-        is_lost = selector.select_stores(old or Offer("")) & ~selector.select_stores(new)
+        is_lost = index.select_stores(old or Offer("")) & ~index.select_stores(new)
         counts[new] = _count_quotas(tranches[new.number], is_lost)
     yield from _describe_stranded_quotas(
         counts,

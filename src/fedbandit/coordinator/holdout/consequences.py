@@ -30,7 +30,7 @@ def list_holdout_consequences(state: CoordinatorState, change: Change, catalogue
             yield _describe_caps(state, capped_ids, change.store_ids)
         if unserved_ids := _find_unserved_stores(state, catalogue, change.offer_ids, change.store_ids):
             yield Consequence(_describe_unserved_stores(unserved_ids), needs_confirmation=True)
-    elif state.holdout_offer_ids and catalogue is not state.catalogue:
+    elif _list_fixed_limits(state, catalogue) != _list_fixed_limits(state, state.catalogue):
         old_ids, new_ids = (_find_capped_ids(each, state.holdout_offer_ids) for each in (state.catalogue, catalogue))
         store_ids = tuple(each.store_id for each in state.accounts.settings if each.is_holdout)
         if capped_ids := new_ids - old_ids:
@@ -41,6 +41,13 @@ def list_holdout_consequences(state: CoordinatorState, change: Change, catalogue
         )
         if unserved_ids := new_ids - old_ids:
             yield Consequence(_describe_unserved_stores(unserved_ids))
+
+
+def _list_fixed_limits(state: CoordinatorState, catalogue: Catalogue) -> list[tuple[object, ...]]:
+    """Return what the checks read of the holdout's offers. If that stays, they need not read its stores."""
+    fixed_ids = set(state.holdout_offer_ids)
+    offers = (each for each in catalogue.offers if each.offer_id in fixed_ids) if fixed_ids else ()
+    return [(each.offer_id, each.has_cap, each.segments, each.tags, each.store_ids) for each in offers]
 
 
 def _find_capped_ids(catalogue: Catalogue, offer_ids: tuple[str, ...]) -> set[str]:

@@ -239,9 +239,9 @@ def _check_profiles(state: CoordinatorState, change: changes.UpsertStores) -> No
             raise InputError(
                 f"store_id {store_id!r}: time_zone {profile.time_zone!r} is not an IANA name such as Europe/Berlin"
             )
-    kept = (each.profile for each in state.accounts.settings if each.profile and each.store_id not in change.profiles)
-    tag_count = sum(len(profile.tags) for profile in (*kept, *change.profiles.values()))
-    check_tag_count(tag_count)
+    replaced = filter(None, map(state.accounts.get_settings, change.profiles))
+    kept_count = state.get_store_index().count_tags() - sum(len(each.profile.tags) for each in replaced if each.profile)
+    check_tag_count(kept_count + sum(len(profile.tags) for profile in change.profiles.values()))
 
 
 def _check_tagged_offers(state: CoordinatorState, offers: list[Offer]) -> None:

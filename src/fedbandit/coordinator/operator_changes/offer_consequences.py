@@ -77,6 +77,7 @@ class _Comparison:
         self._state, self._old, self._new = state, state.catalogue, catalogue
         self._time_s = state.time_ms / 1000
         self._old_offers = {offer.offer_id: offer for offer in self._old.offers}
+        self._periods: dict[tuple[object, ...], list[_Period | None]] = {}
 
     def list_import_effects(self, change: changes.UpsertOffers) -> Iterator[tuple[str, _Effect, bool]]:
         """Yield (offer ID, effect, whether it needs confirmation)."""
@@ -193,8 +194,7 @@ class _Comparison:
     @functools.cached_property
     def _outer_profiles(self) -> list[StoreProfile]:
         """The stores' time zones that are furthest ahead and behind, and that of the stores without one."""
-        accounts = (each for each in self._state.accounts.settings if each.token_hash is not None)
-        names = {each.profile.time_zone if each.profile else "" for each in accounts}
+        names = self._state.get_store_index().list_time_zones()
         time_zones = {name: time_zone for name in names if (time_zone := load_time_zone(name))}
         ordered = sorted(time_zones, key=lambda name: (convert_local_time(self._time_s, time_zones[name]), name))
         outer_names = {*ordered[:1], *ordered[-1:], *([""] if len(time_zones) < max(len(names), 1) else [])}
@@ -208,6 +208,19 @@ class _Comparison:
         return [(old, new) for old, new in zip(old_periods, new_periods, strict=True) if old]
 
     def _list_periods(self, offer: Offer, catalogue: Catalogue, is_local: bool = False) -> list[_Period | None]:
+        """A flyer's offers share a few dates."""
+        key = (
+            *_get_dates(offer),
+            is_local,
+            catalogue.limits_offers,
+            catalogue.campaign_start_s,
+            catalogue.campaign_end_s,
+        )
+        if key not in self._periods:
+            self._periods[key] = self._compute_periods(offer, catalogue, is_local)
+        return self._periods[key]
+
+    def _compute_periods(self, offer: Offer, catalogue: Catalogue, is_local: bool) -> list[_Period | None]:
         dates, periods = Offer("", start_s=offer.start_s, end_s=offer.end_s), []
         if is_local or offer.has_local_dates:
             dates = replace(dates, local_start_s=offer.local_start_s, local_end_s=offer.local_end_s)
@@ -250,8 +263,8 @@ def list_offer_consequences(state: CoordinatorState, change: Change, catalogue: 
 
 def _list_import_warnings(state: CoordinatorState, change: changes.UpsertOffers, catalogue: Catalogue) -> Iterator[str]:
     if any(offer.has_local_dates for offer in change.offers) and catalogue != state.catalogue:
-        accounts = (each for each in state.accounts.settings if each.token_hash is not None)
-        if store_ids := [each.store_id for each in accounts if not (each.profile and each.profile.time_zone)]:
+        indexes = state.get_store_index().find_stores_without_time_zone().tolist()
+        if store_ids := list(map(state.accounts.store_ids.__getitem__, indexes)):
             yield describe_missing_time_zones(store_ids)
     has_caps = any(offer.has_cap for offer in change.offers)
     if has_caps and (message := describe_suspended_grants(build_caps_report(replace(state, catalogue=catalogue)))):

@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedbandit.coordinator.caps.recipients import StoreSelector
@@ -53,10 +54,10 @@ def _describe_lost_stores(
         new_accounts.append(replace(account, segment=enrolment.segment, profile=profile))
     lost = _select_served(list(ids_by_limits), list(old_accounts.values()))
     lost -= _select_served(list(lost), new_accounts)
-    if lost:  # Only this step reads every store.
-        lost -= _select_served(
-            list(lost), [each for each in state.accounts.settings if each.store_id not in old_accounts]
-        )
+    if lost:
+        index, is_unchanged = state.get_store_index(), np.ones(len(state.accounts), bool)
+        is_unchanged[[each.index for each in old_accounts.values()]] = False
+        lost = {offer for offer in lost if not (index.select_stores(offer) & is_unchanged).any()}
     if offer_ids := [offer_id for limits in lost for offer_id in ids_by_limits[limits]]:
         yield Consequence(
             f"Active or scheduled offers that lose their last store: {format_ids(offer_ids)}. Check the file's "

@@ -230,8 +230,8 @@ class AccountTable(MutableMapping[str, Account]):
             locations[index] = _IN_BOTH
 
     def _update_rows(self, indexes: IndexArray, segments: Mapping[str, _Segment]) -> None:
-        if len(self._rows) < len(self):
-            rows, self._rows = self._rows, np.zeros(max(len(self), 2 * len(self._rows)), _ROW.raw_dtype)
+        if len(self._rows) < len(self):  # Unused rows take no memory, and save the next enrolment a copy of all.
+            rows, self._rows = self._rows, np.zeros(2 * len(self), _ROW.raw_dtype)
             self._rows[: len(rows)] = rows
         accounts = map(self.settings.__getitem__, indexes.tolist())
         packed = b"".join([self._pack_row(account, segments[account.segment].index) for account in accounts])

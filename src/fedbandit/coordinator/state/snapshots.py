@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import Account
@@ -13,6 +13,7 @@ from fedbandit.coordinator.state.evidence import copy_rows
 from fedbandit.coordinator.state.migrations import FIRST_FORMAT_VERSION, migrate_evidence, migrate_header
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
+from fedbandit.protocol.store_profile import StoreProfile
 from fedbandit.protocol.view import Section, TotalsRow
 from fedbandit.replication.pacing import split_parts
 from fedbandit.replication.state_machine import READABLE_VERSIONS, check_format_version
@@ -84,9 +85,12 @@ def restore_state(parts: Sequence[memoryview]) -> CoordinatorState:
         segment = state.ensure_segment(saved.name)
         segment.estimates = Section.from_bytes(saved.estimates)
         segment.add_rows(saved.totals)
+    profiles: dict[StoreProfile, StoreProfile] = {}
     for encoded in encoded_stores:
         stores = decode_message(encoded, _Stores)
         for account, contact in zip(stores.accounts, stores.contacts, strict=True):
+            if (profile := account.profile) is not None:  # One with six tags takes 500 bytes, and a scan reads them.
+                force_setattr(account, "profile", profiles.setdefault(profile, profile))
             state.accounts[account.store_id] = account
             state.segments[account.segment].store_count += 1
             state.segments[account.segment].revoked_count += account.token_hash is None
