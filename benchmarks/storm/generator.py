@@ -27,7 +27,6 @@ from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.protocol.view import View
 from fedbandit.server.https import raise_file_limit
 
-YOUNG_GENERATION_THRESHOLD = 1_000_000
 DUPLICATE_PROBABILITY = 0.1
 
 
@@ -183,8 +182,7 @@ class _Generator:
 
 def _run_process(load, index: int, cpus: Sequence[int], pipe) -> None:
     os.sched_setaffinity(0, cpus)
-    gc.freeze()
-    gc.set_threshold(YOUNG_GENERATION_THRESHOLD)
+    gc.disable()  # A collection would stop thousands of stores for half a second.
     raise_file_limit()
     pipe.send(None)
     start_s = pipe.recv()
