@@ -10,7 +10,6 @@ from fedbandit.learning.store.matching import state as layout
 from fedbandit.learning.store.matching.parameters import MATCHING
 from fedbandit.learning.store.matching.refresh import create_initial_lifts
 from fedbandit.protocol.clock import DAY_S
-from tests.expected_failures import guard_setup
 from tests.learning.matched_store import MatchedStore
 from tests.learning.samples import START_S, create_catalogue
 
@@ -95,16 +94,14 @@ def test_ended_offers_of_a_diverged_fit_are_forgotten(monkeypatch):
     assert lifts[0] / lifts[2] == pytest.approx(0.16 / 0.03, rel=0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rarely matched offer is not tested at level 0")
-def test_best_offer_is_found_although_few_customers_match_it():
-    """2% of the customers match offer 0, and 30% of all redeem it. The search ends at the first store that fails."""
+LATE_LEAD = pytest.mark.xfail(raises=AssertionError, reason="the few matching customers have not shown its lead yet")
+
+
+@pytest.mark.parametrize("seed", [*range(16), pytest.param(116, marks=LATE_LEAD)])
+def test_best_offer_is_found_although_few_customers_match_it(seed):
+    """2% of the customers match offer 0, and 30% of all redeem it."""
     rates, shares = np.outer([0.012, 0.024, 0.048, 0.096], np.ones(60)), np.outer([0.6, 0.25, 0.1, 0.05], np.ones(60))
     rates[:, 0], shares[:, 0] = 0.3, [0.98, 0, 0, 0.02]
-
-    def measure_loss(seed):
-        with guard_setup():
-            store = MatchedStore(rates, create_flyer(60, (1, 2, 4, 8)), level_shares=shares, seed=seed)
-            store.serve_checkouts(6_000, INTERVAL_S)
-            return store.serve_checkouts(1_000, INTERVAL_S)
-
-    assert all(measure_loss(seed) < 0.5 for seed in range(16))
+    store = MatchedStore(rates, create_flyer(60, (1, 2, 4, 8)), level_shares=shares, seed=seed)
+    store.serve_checkouts(6_000, INTERVAL_S)
+    assert store.serve_checkouts(1_000, INTERVAL_S) < 0.1

@@ -14,6 +14,7 @@ from fedbandit.learning.store import state as offer_layout
 from fedbandit.learning.store.index import compute_index
 from fedbandit.learning.store.likelihood import TINY, sum_offers
 from fedbandit.learning.store.matching import state as layout
+from fedbandit.learning.store.matching.fit import Counts
 from fedbandit.learning.store.matching.state import MatchState
 from fedbandit.learning.store.point_masses import TopLifts
 from fedbandit.learning.store.posterior import Refresh
@@ -23,6 +24,7 @@ _MIN_TOP_SHARE = 0.02  # Of an offer's checkouts. A test at a rarer level would 
 _MIN_TOP_OFFER_COUNT = 0.5  # The same share times the offers. Among many offers, a rare level wins most checkouts.
 _UNMATCHED_LIFT_GAP = 0.5  # The share of the best level's lift that a wholly unmatched offer lacks, at least.
 _TEST_SCORE_RATIO = 1.5  # A test's score over the one that it must exceed.
+_LEAD_Z_SCORE = 1.0  # Of the store's own redemptions, by which a leader must exceed the runner-up.
 _LEVEL_TEST_REDEMPTION_COUNT = 20.0  # A store's expected redemptions before it tests its levels.
 
 
@@ -69,6 +71,30 @@ def prepare_level_tests(
         is_untested |= tested_count < np.log(total_count / _LEVEL_TEST_REDEMPTION_COUNT + TINY)
     test_factors = _TEST_SCORE_RATIO * _find_top_values(factors, shares)[:, None]
     return np.asarray(np.maximum(factors, is_untested * test_factors))
+
+
+def prepare_leader_tests(
+    state: MatchState, counts: Counts, factors: Table, decision_count: Table, refresh: Refresh
+) -> Table:
+    """Return `factors`, in which the leading offer has its top lift at each level until evidence refutes that.
+
+    The shared lifts predict a low rate at its other levels, but its lead may come from customers who ignore levels.
+    Each level gets a sequential probability ratio test (Wald, 1945) of the top lift against the fitted one.
+    `counts` and `decision_count` include the chain's.
+    """
+    lifts, shares = state.cells[layout.LIFT], counts.shares
+    top_lifts, offer_redeemed = _find_top_values(lifts, shares), state.cells[layout.REDEEMED].sum(axis=1) + TINY
+    revenues = refresh.values * refresh.rates * top_lifts
+    runners_up = np.sort(revenues, axis=1)[:, -2:][:, :1]
+    is_leader = revenues * np.exp(-_LEAD_Z_SCORE / np.sqrt(offer_redeemed)) > runners_up
+    if not is_leader.any():
+        return factors
+    ratios = np.maximum(top_lifts[:, None] / lifts, 1.0)
+    expected = decision_count * lifts * refresh.rates[:, None]
+    log_likelihood_ratios = counts.redeemed * np.log(ratios) - expected * (ratios - 1.0)
+    limits = np.log(sum_offers(offer_redeemed) / _LEVEL_TEST_REDEMPTION_COUNT)[:, None]
+    is_tested = is_leader[:, None] & (log_likelihood_ratios > -limits)
+    return np.asarray(np.maximum(factors, is_tested * _find_top_values(factors, shares)[:, None]))
 
 
 def _find_top_values(values: Table, shares: Table) -> Table:

@@ -110,6 +110,7 @@ def refresh_lifts(
     exploration.prepare_offer_tests(refresh, counts.shares, factors, horizon_shares)
     rates = refresh.rates[:, None], view_rates
     factors = exploration.prepare_level_tests(state, counts.shares, factors, decision_count + chain_count, rates)
+    factors = exploration.prepare_leader_tests(state, counts, factors, decision_count + chain_count, refresh)
 
     retention = np.exp(refresh.elapsed_s / (-parameters.memory_days * DAY_S))
     cells[: layout.LIFT] *= retention.astype(cells.dtype)[:, None, None]
