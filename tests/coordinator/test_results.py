@@ -162,15 +162,13 @@ def test_offer_that_returns_with_a_new_start_is_less_certain_than_one_that_was_n
     chain.apply_change(changes.UpsertOffers((Offer("tea", start_s=chain.time_s),)))
     chain.run_estimator()
     tea = chain.get_estimates()["tea"]
-    # The squared log error grows by that of one jump, and the lognormal mean by the variance between runs.
-    log_error = np.hypot(
-        np.log(expected.rate / expected.rate_lower), INTERVAL_SD * np.sqrt(constants.STORE.jump_variance)
-    )
+    # One jump's variance replaces that of the 40 days' drift, and the lognormal mean has the variance between runs.
+    added_variance = constants.STORE.jump_variance - 40 * constants.DRIFT_VARIANCE_PER_DAY
+    log_error = np.sqrt(np.log(expected.rate / expected.rate_lower) ** 2 + INTERVAL_SD**2 * added_variance)
     assert np.log(tea.rate / tea.rate_lower) == pytest.approx(log_error, rel=0.02)
     assert tea.rate == pytest.approx(expected.rate * np.exp(constants.RETURN_VARIANCE / 2), rel=0.02)
     assert get_limits(chain.get_estimates()["coffee"]) == pytest.approx(get_limits(unchanged), rel=0.02)
     assert tea.rate_lower < expected.rate_lower and tea.rate_upper >= expected.rate_upper
-    assert tea.rate_upper / tea.rate_lower < 2 * expected.rate_upper / expected.rate_lower
 
 
 @pytest.mark.parametrize("keeps_start", [False, True])

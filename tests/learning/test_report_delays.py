@@ -176,7 +176,29 @@ def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
         evidence_age_s = late_scenarios.run_scenario(name, seed)[1][-1]
         true_rate = RATES[0] * late_scenarios.SCENARIOS[name].get_rate_factor(evidence_age_s)
         assert summary.lower[0, 0] <= true_rate <= summary.upper[0, 0]
-        assert upper[-1, 0] < 5 * max_width * lower[-1, 0]
+        assert upper[-1, 0] < 2.75 * max_width * lower[-1, 0]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="the demand asks for no fresh evidence while the ranks are certain")
+def test_present_interval_of_stable_rates_is_narrow_if_the_window_is_two_days():
+    with guard_setup():
+        _, lower, _, upper = late_scenarios.record_ratios("window-of-the-median-delay", 100)
+    assert upper[-1, 0] < 4 * lower[-1, 0]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("factor", [0.4, 3.0])
+def test_intervals_cover_a_jump_of_all_rates_that_no_row_shows_for_a_week(factor):
+    get_share, get_rate_factor = late_scenarios.delay_by(7 * DAY_S, 0.5), late_scenarios.scale_after_jump(factor)
+
+    def get_factor(offers, decision_s, seal_s):
+        return get_share(offers, decision_s, seal_s) * get_rate_factor(decision_s - 14 * DAY_S)
+
+    estimates = iterate_estimates(get_factor, 30 * DAY_S, 42 * DAY_S, DAY_S, np.random.default_rng(0))
+    ages_s, lower, _, upper = record_ratios(estimates, 14 * DAY_S)
+    true_factors = get_rate_factor(ages_s - 14 * DAY_S)
+    assert np.mean((lower <= true_factors) & (true_factors <= upper)) >= 0.9
 
 
 @pytest.mark.slow

@@ -27,6 +27,12 @@ _MAX_LOWER_ERROR = np.log(1000)
 _LOG_JUMPS = 0.05 * np.arange(-60, 61)
 _JUMP_BIN_ENDS = _LOG_JUMPS + 0.025
 _JUMP_PROBABILITIES = normalize_log_weights(-(_LOG_JUMPS**2) / (2 * constants.STORE.jump_variance))
+_MAX_LOG_SHOCK = np.log(constants.MAX_SHOCK_FACTOR)
+_CLIPPED_JUMP_BINS = np.searchsorted(_JUMP_BIN_ENDS, np.clip(_LOG_JUMPS, -_MAX_LOG_SHOCK, _MAX_LOG_SHOCK))
+_COMMON_JUMP_PROBABILITIES = 0.1 * _JUMP_PROBABILITIES + 0.9 * sum_by_index(
+    _CLIPPED_JUMP_BINS, _JUMP_PROBABILITIES, len(_LOG_JUMPS)
+)
+"""Most of the tails' mass is at `MAX_SHOCK_FACTOR`, so a smaller jump is covered as early as without that limit."""
 _RETURN_FACTOR = np.exp(INTERVAL_SD * np.sqrt(constants.STORE.jump_variance))
 _MAX_LOG_ODDS = 500.0
 _MAX_MIX_VARIANCE = constants.OFFER_VARIANCE
@@ -164,15 +170,16 @@ def _bound_recent_jumps(
     weight = weighted.weight * weighted.level_weight
     common = np.array([sum_by_index(time_bins, weight * each, shape[0], 1) for each in columns])
     own = np.array([sum_by_index(cells, weighted.weight * each, *shape) for each in columns])
-    odds = _compute_jump_odds(common, shock_hazard_per_day, now_s)
-    weights = odds + _compute_jump_odds(own, fit.paths.dynamics.jump_hazard_per_day, now_s) + (_LOG_JUMPS == 0)
+    odds = _compute_jump_odds(common, shock_hazard_per_day, now_s) * _COMMON_JUMP_PROBABILITIES
+    own_odds = _compute_jump_odds(own, fit.paths.dynamics.jump_hazard_per_day, now_s) * _JUMP_PROBABILITIES
+    weights = odds + own_odds + (_LOG_JUMPS == 0)
     probabilities = [TAIL_PROBABILITY, 1 - TAIL_PROBABILITY]
     limits = np.array([np.interp(probabilities, each.cumsum() / each.sum(), _JUMP_BIN_ENDS) for each in weights]).T
     return np.asarray(np.maximum([-limits[0], limits[1]] - _JUMP_BIN_ENDS[len(_LOG_JUMPS) // 2], 0.0))
 
 
 def _compute_jump_odds(sums: FloatArray, hazard_per_day: float, now_s: float) -> FloatArray:
-    """Return the posterior odds of each of `_LOG_JUMPS` since the first row, by series.
+    """Return the posterior odds of each of `_LOG_JUMPS` since the first row, over its prior probability, by series.
 
     `sums` has the weighted observed and expected redemptions, times and rows, each by time bin and series.
     """
@@ -183,7 +190,7 @@ def _compute_jump_odds(sums: FloatArray, hazard_per_day: float, now_s: float) ->
     retention = 1 / (1 + constants.CELL_VARIANCE * expected)
     observed, expected = ((retention * each)[:0:-1].cumsum(axis=0)[::-1, :, None] for each in (observed, expected))
     scores = np.minimum(observed * _LOG_JUMPS - expected * np.expm1(_LOG_JUMPS), _MAX_LOG_ODDS)
-    return np.asarray(np.einsum("ts,tsj->sj", odds, np.exp(scores)) * _JUMP_PROBABILITIES)
+    return np.asarray(np.einsum("ts,tsj->sj", odds, np.exp(scores)))
 
 
 def _bound_share_ratio(rows: Rows, weighted: WeightedRows, offer_count: int) -> tuple[FloatArray, FloatArray]:
