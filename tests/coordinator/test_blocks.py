@@ -20,7 +20,7 @@ from fedbandit.coordinator.serving.block_server import BlockRound
 from fedbandit.coordinator.serving.held_downloads import issue_ticket
 from fedbandit.coordinator.serving.part_cache import PartCache
 from fedbandit.coordinator.serving.witnesses import build_witness, find_rollback
-from fedbandit.coordinator.state import account_table, evidence
+from fedbandit.coordinator.state import evidence
 from fedbandit.coordinator.state.accounts import Account
 from fedbandit.coordinator.state.commands import (
     ApplyChange,
@@ -55,13 +55,6 @@ STORE_IDS = ["a", "b", "c", "d", "e", "f"]
 OFFER_IDS = [offer.offer_id for offer in CATALOGUE.offers]
 RENEWAL_MS = 3_000_000
 INDEX_BYTES = 4
-
-
-@pytest.fixture(autouse=True, scope="module")
-def keep_rows_in_copies():
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(account_table, "MAX_CONVERTED_COPY_COUNT", 0)
-        yield
 
 
 def transmit(message, message_type):
@@ -512,6 +505,19 @@ def test_snapshot_keeps_the_accounts_of_its_capture():
     parts, expected = replicas.coordinator.machine.capture_state(), list(replicas.reference.capture_state())
     replicas.run_round([uploads])
     assert list(parts) == expected
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_snapshots_that_are_encoded_late_have_the_state_of_their_capture(seed):
+    history, captures = RandomHistory(seed), []
+    for _ in range(6):
+        history.run(5)
+        replicas = history.replicas
+        replicas.reference.state.flush_totals()
+        captures.append((replicas.coordinator.machine.capture_state(), list(replicas.reference.capture_state())))
+    history.run(5)
+    for parts, expected in captures:
+        assert list(parts) == expected
 
 
 def test_contact_block_gives_the_contacts_of_the_earlier_fields():

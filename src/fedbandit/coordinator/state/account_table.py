@@ -7,6 +7,7 @@ convert at different times, which changes no result. Only the ledger of a regula
 import functools
 import itertools
 import struct
+import weakref
 from collections.abc import ItemsView, Iterable, Iterator, Mapping, MutableMapping, ValuesView
 from typing import Protocol, TypeVar
 
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from fedbandit.coordinator.state.accounts import RETAINED_MERGED_COUNT, Account, RetainedGrant
 from fedbandit.coordinator.state.records import RecordFormat, Records, take_records
+from fedbandit.coordinator.state.row_copy import RowCopy
 from fedbandit.learning.arrays import IndexArray
 from fedbandit.protocol.limits import DIGEST_BYTES
 from fedbandit.protocol.store_profile import compute_profile_tag
@@ -22,7 +24,6 @@ from fedbandit.protocol.view import ViewVersion
 
 CONVERTED_ROW_COUNT = 500
 """A scan converts this many rows at a time, in about 2 ms."""
-MAX_CONVERTED_COPY_COUNT = 5_000
 PROFILE_TAG_FORMAT = "17p"
 
 _GRANT_FIELDS = {
@@ -105,6 +106,7 @@ class AccountTable(MutableMapping[str, Account]):
         self.row_write_count = 0
         self._locations = bytearray(len(self.settings))
         self._rows = np.empty(0, _ROW.raw_dtype)
+        self._row_copies: weakref.WeakSet[RowCopy] = weakref.WeakSet()
         self._audience_indexes: dict[tuple[str, bool, tuple[str, ...]], int] = {}
 
     def __len__(self) -> int:
@@ -119,7 +121,7 @@ class AccountTable(MutableMapping[str, Account]):
     def __getitem__(self, store_id: str) -> Account:
         index = self.indexes[store_id]
         if self._locations[index] == _IN_ROW:
-            self._update_objects([index], self._rows[index].tobytes())
+            self._update_objects([index], self._read_row(index))
         return self.settings[index]
 
     def __setitem__(self, store_id: str, account: Account) -> None:
@@ -159,31 +161,21 @@ class AccountTable(MutableMapping[str, Account]):
         return itertools.chain.from_iterable(iterate_parts())
 
     def copy(self) -> "AccountTable":
-        if self._locations.count(_IN_ROW) <= MAX_CONVERTED_COPY_COUNT:  # That is faster than a copy of all rows.
-            for start in range(0, len(self), CONVERTED_ROW_COUNT):
-                self._update_object_range(start)
-        table = AccountTable()
-        table.settings, table.store_ids, table.indexes = (
-            self.settings.copy(),
-            self.store_ids.copy(),
-            self.indexes.copy(),
-        )
-        table._locations = bytearray(len(self))
-        if _IN_ROW in self._locations:
-            table._locations, table._rows = self._locations.copy(), self._rows[: len(self)].copy()
-            table._audience_indexes = self._audience_indexes.copy()
-        return table
+        """Return one that only serves to read the present accounts."""
+        rows = RowCopy(self._rows[: len(self)])
+        self._row_copies.add(rows)
+        return _AccountTableCopy(self, rows)
 
     def read_rows(self, indexes: IndexArray, segments: Mapping[str, _Segment]) -> Records:
         """Return a copy of the rows in the format `ROW_DTYPE`."""
         outdated = indexes[np.frombuffer(self._locations, np.uint8)[indexes] == _IN_OBJECT]
         if len(outdated):
             self._update_rows(outdated, segments)
-        return take_records(self._rows, indexes).view(ROW_DTYPE)
+        return self._take_rows(indexes).view(ROW_DTYPE)
 
     def write_rows(self, indexes: IndexArray, rows: Records) -> None:
         """`rows` are from `read_rows`, are regular, and differ from those only in their ledgers."""
-        self._rows[indexes] = rows.view(_ROW.raw_dtype)
+        self._store_rows(indexes, rows.view(_ROW.raw_dtype))
         np.frombuffer(self._locations, np.uint8)[indexes] = _IN_ROW
         self.row_write_count += len(indexes)
 
@@ -197,6 +189,18 @@ class AccountTable(MutableMapping[str, Account]):
         indexes = (self._locations.find(location, start) for location in (_IN_OBJECT, _IN_ROW))
         return min((index for index in indexes if index >= 0), default=None)
 
+    def _read_row(self, index: int) -> bytes:
+        row: bytes = self._rows[index].tobytes()
+        return row
+
+    def _take_rows(self, indexes: IndexArray) -> Records:
+        return take_records(self._rows, indexes)
+
+    def _store_rows(self, indexes: IndexArray, rows: Records) -> None:
+        for each in self._row_copies:
+            each.preserve_rows(indexes)
+        self._rows[indexes] = rows
+
     def _find_indexes(self, start: int, location: int) -> IndexArray:
         locations = np.frombuffer(self._locations[start : start + CONVERTED_ROW_COUNT], np.uint8)
         return start + np.flatnonzero(locations == location)
@@ -204,7 +208,7 @@ class AccountTable(MutableMapping[str, Account]):
     def _update_object_range(self, start: int) -> None:
         if self._locations.find(_IN_ROW, start, start + CONVERTED_ROW_COUNT) >= 0:
             indexes = self._find_indexes(start, _IN_ROW)
-            self._update_objects(indexes.tolist(), take_records(self._rows, indexes).tobytes())
+            self._update_objects(indexes.tolist(), self._take_rows(indexes).tobytes())
 
     def _update_objects(self, indexes: list[int], rows: bytes) -> None:
         accounts, locations = self.settings, self._locations
@@ -235,7 +239,7 @@ class AccountTable(MutableMapping[str, Account]):
             self._rows[: len(rows)] = rows
         accounts = map(self.settings.__getitem__, indexes.tolist())
         packed = b"".join([self._pack_row(account, segments[account.segment].index) for account in accounts])
-        self._rows[indexes] = np.frombuffer(packed, _ROW.raw_dtype)
+        self._store_rows(indexes, np.frombuffer(packed, _ROW.raw_dtype))
         np.frombuffer(self._locations, np.uint8)[indexes] = _IN_BOTH
 
     def _pack_row(self, account: Account, segment_index: int) -> bytes:
@@ -274,6 +278,26 @@ class AccountTable(MutableMapping[str, Account]):
             segment_index,
             compute_profile_tag(account.profile),
         )
+
+
+class _AccountTableCopy(AccountTable):
+    def __init__(self, source: AccountTable, rows: RowCopy) -> None:
+        super().__init__()
+        self.settings, self.store_ids = source.settings.copy(), source.store_ids.copy()
+        self.indexes, self._locations = source.indexes.copy(), source._locations.copy()
+        self._row_copy = rows
+
+    def copy(self) -> AccountTable:
+        return _AccountTableCopy(self, self._row_copy)
+
+    def _read_row(self, index: int) -> bytes:
+        return self._take_rows(np.array([index])).tobytes()
+
+    def _take_rows(self, indexes: IndexArray) -> Records:
+        return self._row_copy.take_rows(indexes)
+
+    def _store_rows(self, indexes: IndexArray, rows: Records) -> None:
+        raise TypeError(f"cannot write {len(indexes)} rows to a copy of the accounts")
 
 
 class _Values(ValuesView[Account]):

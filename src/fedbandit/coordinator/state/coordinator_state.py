@@ -3,7 +3,6 @@
 Invariant: its size depends on the numbers of stores, offers and segments, never on the length of the log.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
@@ -51,7 +50,7 @@ else:
     _Accounts = Any  # A snapshot's header has an empty dictionary here.
 
 
-def add_to_totals(totals: dict[str, TotalsRow], rows: Sequence[TotalsRow]) -> None:
+def add_to_totals(totals: dict[str, TotalsRow], rows: Iterable[TotalsRow]) -> None:
     for offer_id, increment_count, decision_count, noised_count, noised_sum in rows:
         _, increments, decisions, count, total = totals.get(offer_id, ("", 0, 0, 0, 0))
         totals[offer_id] = (
@@ -380,9 +379,7 @@ class CoordinatorState(msgspec.Struct, kw_only=True):
         self.flush_rows()
         if not self.row_buffer.sums:
             return
-        offer_ids, rows_by_segment = {number: key for key, number in self.offer_numbers.items()}, defaultdict(list)
-        for segment_index, number, increments, decisions, noised_count, noised_sum in self.row_buffer.take_sums():
-            rows_by_segment[segment_index].append((offer_ids[number], increments, decisions, noised_count, noised_sum))
+        rows_by_segment, self.row_buffer.sums = self.row_buffer.group_sums(self.offer_numbers), b""
         segments = list(self.segments.values())
         for segment_index, totals in rows_by_segment.items():
             add_to_totals(segments[segment_index].flushed_totals, totals)

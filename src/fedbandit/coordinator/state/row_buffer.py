@@ -1,6 +1,6 @@
 """The rows of the most recently merged increments, until NumPy appends and sums them together."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -8,11 +8,15 @@ import numpy as np
 from fedbandit.coordinator.state.evidence import EVIDENCE_ROW, EVIDENCE_ROW_DTYPE, INCREMENT_COLUMNS, view_rows
 from fedbandit.coordinator.state.records import Records
 from fedbandit.learning.arrays import IndexArray, IntArray
+from fedbandit.protocol.view import TotalsRow
 
 MAX_BUFFERED_ROW_COUNT = 16_384
 SUM_COLUMN_COUNT = 6
-MAX_BUFFERED_SUM_BYTES = 16_384 * 8 * SUM_COLUMN_COUNT
-"""Adding one segment's and offer's sums to the totals takes 1 µs, so that waits until the totals are read."""
+MAX_BUFFERED_SUM_BYTES = 65_536 * 8 * SUM_COLUMN_COUNT
+"""Adding one segment's and offer's sums to the totals takes 1 µs, so that waits until the totals are read.
+
+A storm in 64 segments with 600 offers stays below it.
+"""
 
 OFFER_COLUMNS_DTYPE = np.dtype([("offer_number", "<I"), ("decision_count", "<I"), ("noised_values", "V8")])
 """What follows `INCREMENT_COLUMNS` in a row."""
@@ -35,7 +39,7 @@ class RowBuffer:
     decision_counts: list[int] = field(default_factory=list)
     noised_values: bytearray = field(default_factory=bytearray)
     sums: bytes = b""
-    """Of the rows that were taken: an int64 array with a row for each column of `take_sums`."""
+    """Of the rows that were taken: an int64 array with rows for the segment index, the offer number and the sums."""
 
     def count_rows(self) -> int:
         return len(self.finished_rows) // EVIDENCE_ROW.size + len(self.offer_numbers)
@@ -53,10 +57,19 @@ class RowBuffer:
         self.sums = _sum_by_key(np.concatenate([self._view_sums(), columns], axis=1)).tobytes()
         return rows
 
-    def take_sums(self) -> Iterator[tuple[int, ...]]:
-        """Yield each segment index and offer number, in order of first appearance, and the rest of a `TotalsRow`."""
-        columns, self.sums = self._view_sums().tolist(), b""
-        return zip(*columns, strict=True)
+    def group_sums(self, offer_numbers: Mapping[str, int]) -> dict[int, Iterator[TotalsRow]]:
+        """Return by segment index the present `sums`, in order of first appearance. An iterator converts them later."""
+        if not self.sums:
+            return {}
+        columns, offer_ids = self._view_sums(), {number: key for key, number in offer_numbers.items()}
+        columns = columns.take(np.argsort(columns[0].astype(np.uint16), kind="stable"), axis=1)
+        indexes, starts = np.unique(columns[0], return_index=True)
+
+        def iterate_rows(part: IntArray) -> Iterator[TotalsRow]:
+            numbers, *sums = part.tolist()
+            yield from zip(map(offer_ids.__getitem__, numbers), *sums, strict=True)
+
+        return dict(zip(indexes.tolist(), map(iterate_rows, np.split(columns[1:], starts[1:], axis=1)), strict=True))
 
     def _view_sums(self) -> IntArray:
         return np.frombuffer(self.sums, np.int64).reshape(SUM_COLUMN_COUNT, -1)

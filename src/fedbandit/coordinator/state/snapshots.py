@@ -8,9 +8,10 @@ from msgspec.structs import force_setattr, replace
 
 from fedbandit.coordinator.state.account_table import AccountTable
 from fedbandit.coordinator.state.accounts import Account
-from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState
+from fedbandit.coordinator.state.coordinator_state import Contact, CoordinatorState, add_to_totals
 from fedbandit.coordinator.state.evidence import copy_rows
 from fedbandit.coordinator.state.migrations import FIRST_FORMAT_VERSION, migrate_evidence, migrate_header
+from fedbandit.coordinator.state.row_buffer import RowBuffer
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.errors import ProtocolError
 from fedbandit.protocol.store_profile import StoreProfile
@@ -40,26 +41,33 @@ class _Stores(msgspec.Struct, frozen=True, array_like=True):
 
 
 def capture_state(state: CoordinatorState) -> Iterator[bytes | memoryview]:
-    state.flush_totals()
+    state.flush_rows()
     remainder = replace(
         state,
         accounts={},
         contacts={},
         segments={},
         flushed_evidence=bytearray(),
+        row_buffer=RowBuffer(),
         store_catalogues={},
         store_index=None,
         changed_store_ids={},
     )
+    sums = state.row_buffer.group_sums(state.offer_numbers)
     segments = [
-        _Segment(name, item.estimates.encoded, [*state.get_totals(name).values()])
+        (name, item.estimates.encoded, item.flushed_totals.copy(), sums.get(item.index, ()))
         for name, item in state.segments.items()
     ]
     return itertools.chain(
         [encode_message(_Header(state.cluster_version, remainder, len(segments))), copy_rows(state.evidence)],
-        map(encode_message, segments),
+        itertools.starmap(_encode_segment, segments),
         _encode_stores(state.accounts.copy().values(), state.contacts.copy()),
     )
+
+
+def _encode_segment(name: str, estimates: bytes, totals: dict[str, TotalsRow], added: Iterable[TotalsRow]) -> bytes:
+    add_to_totals(totals, added)
+    return encode_message(_Segment(name, estimates, list(totals.values())))
 
 
 def _encode_stores(accounts: Iterable[Account], contacts: dict[str, Contact]) -> Iterator[bytes]:
