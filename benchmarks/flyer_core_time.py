@@ -101,7 +101,8 @@ class Replica:
         with self.measure_phase("worker"):
             for index, (request, respond) in enumerate(waiting):
                 self._workers[index % WORKER_COUNT][0].forward(request, respond)
-            await asyncio.sleep(0)
+            while any(link._requests for link, _, _ in self._workers):
+                await asyncio.sleep(0.001)
             frames = [encode_message(sent) for _, sent, _ in self._workers]
         with self.measure_phase("receive", 1 / REPLICA_COUNT):
             for frame, responses in zip(frames, self._responses, strict=True):

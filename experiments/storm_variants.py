@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from benchmarks.storm import targets
 from benchmarks.storm.__main__ import main as run_storm
 from fedbandit.coordinator.replica import create_coordinator
+from fedbandit.coordinator.serving import block_link
 from fedbandit.coordinator.serving.store_api import PARSERS, StoreRequest
 from fedbandit.replication import group_commit
 from fedbandit.replication.data_directory import DataDirectory
@@ -51,6 +52,7 @@ class Variant(msgspec.Struct):
 def load_variant() -> Variant:
     variant = msgspec.json.decode(os.environ[VARIANT_VARIABLE], type=Variant)
     group_commit.ROUND_INTERVAL_S = https.ROUND_INTERVAL_S = variant.round_interval_s
+    block_link.ROUND_INTERVAL_S = variant.round_interval_s
     https.READ_DURATION_S = variant.read_duration_s
     return variant
 

@@ -36,7 +36,7 @@ from fedbandit.server.gateway.config import GatewayConfig, load_gateway_config
 from fedbandit.server.gateway.link import RemoteCoreLink
 from fedbandit.server.gateway.messages import LINK_FORMAT, Hello, RelayedRequest, WorkerLoad
 from fedbandit.server.http import Response, hash_token
-from fedbandit.server.https import get_next_batch_s
+from fedbandit.server.https import choose_gateway_lead_s, get_next_batch_s
 
 CONNECTION_DURATION_S = 1.0
 RETRY_DELAY_S = 0.2
@@ -79,10 +79,10 @@ class _GatewayWorker:
         return requests
 
     async def run(self) -> None:
-        task, report_s = asyncio.create_task(self._link.run()), 0.0
+        task, report_s, lead_s = asyncio.create_task(self._link.run()), 0.0, choose_gateway_lead_s()
         await self._link.has_started.wait()
         while self._open_count:
-            await asyncio.sleep(get_next_batch_s() - time.monotonic())
+            await asyncio.sleep(get_next_batch_s(lead_s) - time.monotonic())
             if (now_s := time.time()) > report_s:
                 self._link.report_load(lambda: WorkerLoad(0, {}))
                 report_s = now_s + 1

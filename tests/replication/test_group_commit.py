@@ -5,6 +5,7 @@ import contextlib
 import random
 import time
 import tracemalloc
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -126,6 +127,22 @@ def test_concurrent_commands_share_a_record_and_reads_need_none():
         assert len(log.records) == 1
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize(("command_bytes", "share"), [(10, 1), (900_000, 0.5)])
+def test_rounds_are_short_only_while_the_log_grows_fast(monkeypatch, command_bytes, share):
+    async def run():
+        async with run_replica(MemoryLog(), "a") as replica:
+            await replica.commit(bytes(command_bytes))
+            await replica.confirm_state()
+            clock.now_s += 1
+            await replica.confirm_state()
+
+    clock, intervals_s = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s), []
+    monkeypatch.setattr(group_commit, "time", clock)
+    monkeypatch.setattr(group_commit, "get_next_interval_start_s", lambda each: intervals_s.append(each) or 0)
+    asyncio.run(run())
+    assert intervals_s == [each * group_commit.ROUND_INTERVAL_S for each in (1, share, 1)]
 
 
 def test_command_above_the_record_limit_is_atomic_through_faults():

@@ -18,7 +18,7 @@ import msgspec
 
 from fedbandit.protocol.codec import encode_message
 from fedbandit.replication.log import MAX_RECORD_BYTES, Entry, Log, LogUnavailableError, Snapshot
-from fedbandit.replication.log_size import LogSize
+from fedbandit.replication.log_size import GrowthRate, LogSize
 from fedbandit.replication.pacing import pace_steps, split_buffers
 from fedbandit.replication.state_machine import MachineT, Record, ReplicatedState, encode_record
 
@@ -26,6 +26,9 @@ logger = logging.getLogger(__name__)
 
 ROUND_INTERVAL_S = 0.02
 """At most one round starts in each such interval, because a round costs milliseconds of CPU time whatever its size."""
+SHORT_ROUND_BYTES_PER_S = 5_000_000
+"""While the log grows faster, at about 22,000 exchanges a second, the interval is halved. Enough requests then share
+each round's cost, and the duration of a round grows with their number (journal/design/storm-latency.md)."""
 RETRY_DELAY_S = 0.02
 MIN_PROPOSAL_TIMEOUT_S = 0.25
 PROPOSAL_TIMEOUT_PER_COMMIT = 4
@@ -86,6 +89,7 @@ class GroupCommit(Generic[MachineT]):
         self._next_proposal_s = 0.0
         self._commit_duration_s = 0.0
         self._log_size = LogSize(min_snapshot_interval_bytes)
+        self._growth_rate = GrowthRate()
         self._is_snapshot_due = asyncio.Event()
 
     @property
@@ -156,6 +160,7 @@ class GroupCommit(Generic[MachineT]):
                     if record == self._proposed_record:
                         self._proposed_record, self._took_effect = None, took_effect
                 self._log_size.add_entry(item)
+                self._growth_rate.add_entry(item, time.monotonic())
                 if self._log_size.is_over_limit and self.log.get_status().is_leader:
                     self._is_snapshot_due.set()
             for listener in self.log_listeners:
@@ -166,7 +171,8 @@ class GroupCommit(Generic[MachineT]):
         await self.wait_for_state()
         while True:
             await self._has_requests.wait()
-            next_round_s = get_next_interval_start_s(ROUND_INTERVAL_S)
+            is_short = self._growth_rate.get_bytes_per_s(time.monotonic()) > SHORT_ROUND_BYTES_PER_S
+            next_round_s = get_next_interval_start_s(ROUND_INTERVAL_S / 2 if is_short else ROUND_INTERVAL_S)
             (batch, callbacks), start_s = self._take_requests(), time.monotonic()
             try:
                 is_confirmed = await (self._commit_batch(batch) if batch else self._read_quorum())

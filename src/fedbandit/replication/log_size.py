@@ -1,5 +1,6 @@
-"""How large the log has grown since its last snapshot, whichever replica saved that."""
+"""How large the log has grown since its last snapshot, whichever replica saved that, and how fast it grows."""
 
+import math
 from collections import deque
 
 from fedbandit.replication.log import Entry, SnapshotInfo
@@ -7,6 +8,21 @@ from fedbandit.replication.log import Entry, SnapshotInfo
 ENTRY_OVERHEAD_BYTES = 500
 """What an entry costs to store and replay, beyond its record."""
 GROUPS_PER_LIMIT = 64
+RATE_AVERAGING_S = 0.1
+
+
+class GrowthRate:
+    """An exponential moving average. The replicas apply the same entries, so theirs agree."""
+
+    def __init__(self) -> None:
+        self._bytes_per_s, self._update_s = 0.0, -math.inf
+
+    def add_entry(self, entry: Entry, now_s: float) -> None:
+        self._bytes_per_s = self.get_bytes_per_s(now_s) + len(entry.record) / RATE_AVERAGING_S
+        self._update_s = now_s
+
+    def get_bytes_per_s(self, now_s: float) -> float:
+        return self._bytes_per_s * math.exp((self._update_s - now_s) / RATE_AVERAGING_S)
 
 
 class LogSize:

@@ -75,10 +75,10 @@ class LocalCoreLink:
         self._callbacks: dict[int, tuple[Respond, bool]] = {}
         self._held_ids: set[int] = set()
 
-    def forward(self, request: object, respond: Respond, *, reports_hold: bool = False) -> None:
-        """With `reports_hold`, `respond` also receives `HELD_RESPONSE`."""
+    def forward(self, request: object, respond: Respond, *, is_relayed: bool = False) -> None:
+        """`is_relayed` marks a request from a gateway, whose `respond` also receives `HELD_RESPONSE`."""
         request_id = next(self._request_ids)
-        self._callbacks[request_id] = respond, reports_hold
+        self._callbacks[request_id] = respond, is_relayed
         self.channel.send((request_id, request))
 
     def get_queue_length(self) -> int:
@@ -104,8 +104,8 @@ class LocalCoreLink:
             body.add_done_callback(lambda _: respond(msgspec.structs.replace(response, body=body.result())))
         elif response.status == HELD_RESPONSE.status:
             self._held_ids.add(request_id)
-            respond, reports_hold = self._callbacks[request_id]
-            if reports_hold:
+            respond, is_relayed = self._callbacks[request_id]
+            if is_relayed:
                 respond(response)
         else:
             self._held_ids.discard(request_id)

@@ -1,7 +1,7 @@
 """The HTTPS server of one worker process. Workers share a port through SO_REUSEPORT.
 
 One of granian's threads terminates TLS, a second runs the callbacks that read each body, and the event loop handles the
-complete requests. The last two work in batches, just before a round of group commit, because waking a thread for each
+complete requests. The last two work in batches, one for each round of group commit, because waking a thread for each
 request costs more than handling it.
 """
 
@@ -10,6 +10,7 @@ import collections
 import contextlib
 import functools
 import os
+import random
 import resource
 import secrets
 import socket
@@ -45,8 +46,8 @@ MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
 PORT_RETRY_COUNT = 10
 PORT_RETRY_DELAY_S = 0.1
 BATCH_LEAD_S = 0.003
-"""How long before a round the batch is handled."""
-READ_DURATION_S = 0.002
+"""How long before a round a replica's worker handles the batch."""
+READ_DURATION_S = 0.004
 """How long before that its bodies are read."""
 IDLE_GAP_S = 0.0001
 """A longer gap between two callbacks shows that none was queued."""
@@ -62,6 +63,7 @@ class Listener(msgspec.Struct, frozen=True):
     certificate_path: str
     key_path: str
     handshake_timeout_s: float = GRANIAN_HANDSHAKE_TIMEOUT_S
+    batch_lead_s: float = BATCH_LEAD_S
 
     @property
     def needs_relay(self) -> bool:
@@ -112,9 +114,14 @@ def get_body_length(scope: Scope) -> int | None:
     return None if "transfer-encoding" in headers else int(headers.get("content-length", "").lstrip("0") or 0)
 
 
-def get_next_batch_s() -> float:
+def get_next_batch_s(lead_s: float) -> float:
     """Return the monotonic time at which a worker handles its next batch."""
-    return get_next_interval_start_s(ROUND_INTERVAL_S, BATCH_LEAD_S)
+    return get_next_interval_start_s(ROUND_INTERVAL_S, lead_s)
+
+
+def choose_gateway_lead_s() -> float:
+    """Simultaneous batches of all gateways would queue in the replicas' workers, and just miss the round together."""
+    return random.uniform(0, ROUND_INTERVAL_S)
 
 
 class _Read(msgspec.Struct, gc=False):
@@ -126,8 +133,9 @@ class _Read(msgspec.Struct, gc=False):
 class _Batcher:
     """`start_request` and what it calls run on granian's callback thread, and the rest on the event loop."""
 
-    def __init__(self, handle_request: RequestHandler, admission: AdmissionControl) -> None:
+    def __init__(self, handle_request: RequestHandler, admission: AdmissionControl, lead_s: float) -> None:
         self._handle_request = handle_request
+        self._lead_s = lead_s
         self._admission = admission
         self._loop = asyncio.get_running_loop()
         self._requests: collections.deque[tuple[HTTPProtocol, Scope, bytes | None]] = collections.deque()
@@ -173,7 +181,7 @@ class _Batcher:
     def _wait_for_batch(self) -> None:
         """Between batches, sleep until the next one, unless there is a backlog. Later requests then wake no thread."""
         if self._is_batch_scheduled and time.monotonic() > self._last_callback_s + IDLE_GAP_S:
-            delay_s = -(time.time() + BATCH_LEAD_S) % ROUND_INTERVAL_S - READ_DURATION_S
+            delay_s = -(time.time() + self._lead_s) % ROUND_INTERVAL_S - READ_DURATION_S
             if delay_s > 0:
                 time.sleep(delay_s)
         self._last_callback_s = time.monotonic()
@@ -197,7 +205,7 @@ class _Batcher:
             if not self._requests:  # A request that arrived just before the flag was cleared scheduled nothing.
                 return
             self._is_batch_scheduled = True
-        self._loop.call_later(get_next_batch_s() - time.monotonic(), self._handle_batch)
+        self._loop.call_later(get_next_batch_s(self._lead_s) - time.monotonic(), self._handle_batch)
         self._admission.update_limits(self._lag_meter.take_lag_s(time.monotonic()))
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())
@@ -214,7 +222,7 @@ async def serve_https(handle_request: RequestHandler, listener: Listener, core_l
     socket_holder = _granian.ListenerSpec(listener.address, listener.port, BACKLOG).build()
     listening_socket = socket.socket(fileno=os.dup(socket_holder.get_fd()))
     admission = AdmissionControl(listening_socket, core_load, listener.descriptors_per_connection)
-    batcher = _Batcher(handle_request, admission)
+    batcher = _Batcher(handle_request, admission, listener.batch_lead_s)
     if listener.needs_relay:
         http_address = f"\0fedbandit-{secrets.token_hex(16)}"  # An abstract address leaves no file after SIGKILL.
         _start_granian(_granian.UnixListenerSpec(http_address, file_limit, None).build(), batcher)

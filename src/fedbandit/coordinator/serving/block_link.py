@@ -7,6 +7,7 @@ import asyncio
 import functools
 import math
 import struct
+import time
 from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
@@ -32,10 +33,16 @@ from fedbandit.coordinator.state.upload_blocks import pack_merge, pack_reserve
 from fedbandit.protocol import messages
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.protocol.view import KnownSections, Section, View, ViewVersion
+from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 from fedbandit.server.core_link import LocalCoreLink
 from fedbandit.server.hold_messages import TICKET_STATUS, HoldTicket
 from fedbandit.server.http import CONTINUE_STATUS, Respond, Response
 from fedbandit.server.shared_ranges import mark_larger_section
+
+MIN_BLOCK_INTERVAL_S = 0.005
+"""The frames of many gateways' links then share a block, and its cost in the core."""
+ROUND_LEAD_S = 0.002
+"""Relayed requests that are too few for a block wait for others until this long before the next round."""
 
 _NO_WITNESS = (0, 0, 0, 0)
 
@@ -205,23 +212,35 @@ class BlockLink(LocalCoreLink):
         """The requests that wait here or in a block, without one for each block, which the base class counts."""
         self._models: Models = {}
         self._part_cache = PartCache()
+        self._next_block_s, self._send_s = 0.0, math.inf
+        self._timer: asyncio.Handle | None = None
 
-    def forward(self, request: object, respond: Respond, *, reports_hold: bool = False) -> None:
+    def forward(self, request: object, respond: Respond, *, is_relayed: bool = False) -> None:
         if type(request) is not StoreRequest or not fits_block(request):  # The core holds only masked uploads.
-            super().forward(request, respond, reports_hold=reports_hold)
+            super().forward(request, respond, is_relayed=is_relayed)
             return
-        if not self._requests:
-            asyncio.get_running_loop().call_soon(self._send_requests)
         self._requests.append(request)
         self._callbacks_by_index.append(respond)
         self._blocked_count += 1
+        if (count := len(self._requests)) == self.min_block_size or (count == 1 and not is_relayed):
+            self._schedule_send(self._next_block_s)
+        elif count == 1:
+            self._schedule_send(get_next_interval_start_s(ROUND_INTERVAL_S, ROUND_LEAD_S))
 
     def get_queue_length(self) -> int:
         return super().get_queue_length() + self._blocked_count
 
+    def _schedule_send(self, send_s: float) -> None:
+        if send_s < self._send_s:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._send_s = send_s
+            self._timer = asyncio.get_running_loop().call_later(send_s - time.monotonic(), self._send_requests)
+
     def _send_requests(self) -> None:
         requests, callbacks = self._requests, self._callbacks_by_index
         self._requests, self._callbacks_by_index = [], []
+        self._next_block_s, self._send_s, self._timer = time.monotonic() + MIN_BLOCK_INTERVAL_S, math.inf, None
         if len(requests) < self.min_block_size:
             self._blocked_count -= len(requests)
             for request, respond in zip(requests, callbacks, strict=True):

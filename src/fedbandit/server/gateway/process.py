@@ -22,7 +22,7 @@ from fedbandit.server.gateway.config import load_gateway_config
 from fedbandit.server.gateway.link import RemoteCoreLink
 from fedbandit.server.gateway.messages import LINK_FORMAT, Hello, RelayedRequest, WorkerLoad
 from fedbandit.server.http import RequestParser
-from fedbandit.server.https import wait_for_listener
+from fedbandit.server.https import choose_gateway_lead_s, wait_for_listener
 from fedbandit.server.ingress import HEARTBEAT_INTERVAL_S, NICENESS, Heartbeat, Ingress, run_until_first_exit
 from fedbandit.server.workers import WorkerPool, run_until_signal
 
@@ -80,7 +80,7 @@ async def run_worker(connection: socket.socket, settings: WorkerSettings) -> Non
 
     async def serve_stores() -> None:
         await link.has_started.wait()  # A store passes a closed port at once, and counts a refusal as a failure.
-        await ingress.serve(config.listener)
+        await ingress.serve(msgspec.structs.replace(config.listener, batch_lead_s=choose_gateway_lead_s()))
 
     def measure_load() -> WorkerLoad:
         is_stalled = link.is_stalled or ingress.lacks_descriptors

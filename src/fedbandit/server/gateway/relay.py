@@ -247,7 +247,7 @@ class RelayLink(Channel):
                 self.send((request_id, self._shared_ranges.remove_range(response)))
 
         self._open_count += 1
-        self._relay.core.forward(request, send_response, reports_hold=True)
+        self._relay.core.forward(request, send_response, is_relayed=True)
 
 
 def _parse_request(parser: RequestParser, relayed: RelayedRequest, has_token: bool) -> object:
