@@ -1,4 +1,6 @@
-"""Deliberate bugs that exceed a print cap, or leak the use of a quota."""
+"""Deliberate bugs that exceed a print cap, leave it unused, or leak the use of a quota."""
+
+import numpy as np
 
 from fedbandit.client.decisions.decider import Decider
 from fedbandit.client.decisions.shared_decisions import SharedDecisions
@@ -12,9 +14,21 @@ def repeat_lease_after_crash() -> None:
 
     def initialize_with_lease(self, *arguments, **options):
         initialize(self, *arguments, **options)
-        self._private_left = dict(zip(self._offer_ids, (self._rows["prints"] // 8).tolist(), strict=True))
+        self._rows["private_limit"] -= np.minimum(self._rows["prints"] // 8, self._rows["private_limit"])
 
     QuotaBalances.__init__ = initialize_with_lease
+
+
+def withhold_prints_after_crash() -> None:
+    """A start from a saved record never gets a lease again."""
+    initialize = QuotaBalances.__init__
+
+    def initialize_without_leases(self, *arguments, **options):
+        initialize(self, *arguments, **options)
+        if self.holder_id is not None:
+            self.has_private_print = lambda offer_id: False
+
+    QuotaBalances.__init__ = initialize_without_leases
 
 
 def serve_rounds_to_every_holder() -> None:

@@ -49,6 +49,7 @@ _CONTROL_TYPE = np.dtype(
         ("acknowledged_count", "i8"),
         ("has_finished_uploading", "i8"),
         ("is_held", "i8"),
+        ("capped_print_count", "i8"),
     ]
 )
 

@@ -302,6 +302,13 @@ class AgentKilled(_Event):
     """Written after the exit."""
 
 
+class CapAwaited(_Event):
+    """No fault was active from `start_s`, when the stores' print cap was raised by `added_count`, until `time_s`."""
+
+    start_s: float
+    added_count: int
+
+
 class OfferAwaited(_Event):
     """No fault was active from `start_s`, when the offer had been added, until `time_s`."""
 
@@ -362,6 +369,7 @@ Event = (
     | TerminalKilled
     | AgentStarted
     | AgentKilled
+    | CapAwaited
     | OfferAwaited
     | RecallAwaited
     | OutcomesVerified

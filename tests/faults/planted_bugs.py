@@ -285,6 +285,7 @@ class PlantedBug:
     gateway_count: int = 0
     min_block_size: int = 2**30
     """Most bugs are in the code for single requests."""
+    exhausts_cap: bool = False
 
 
 @dataclass(frozen=True)
@@ -357,9 +358,17 @@ PLANTED_BUGS = {
         "revoke_gateway", "check_revoked_gateways_serve_nothing", gateway_bugs.ignore_revocations, gateway_count=1
     ),
     "lease-repeated": PlantedBug(
-        "kill_store", "check_store_quotas", substitute_in_store=cap_bugs.repeat_lease_after_crash
+        "kill_store", "check_store_quotas", substitute_in_store=cap_bugs.repeat_lease_after_crash, exhausts_cap=True
     ),
-    "quota-served-again": PlantedBug("wipe_store", "check_print_cap", cap_bugs.serve_rounds_to_every_holder),
+    "quota-unused-after-crash": PlantedBug(
+        "kill_store",
+        "check_cap_is_delivered",
+        substitute_in_store=cap_bugs.withhold_prints_after_crash,
+        exhausts_cap=True,
+    ),
+    "quota-served-again": PlantedBug(
+        "wipe_store", "check_print_cap", cap_bugs.serve_rounds_to_every_holder, exhausts_cap=True
+    ),
     "capped-offer-ranked": PlantedBug(
         "kill_agent", "check_offline_terminals_print_no_capped_offer", substitute_in_agent=cap_bugs.rank_capped_offers
     ),

@@ -23,7 +23,7 @@ class Recorder:
     ) -> None:
         self.customers, self._store_id = Customers(store_id), store_id
         self._client_future = Future()
-        self.decision_count = 0
+        self.decision_count = self.capped_print_count = 0
         self.decision_thread: threading.Thread | None = None
         self.run_call = operator.call
         """Makes each call on the decision path."""
@@ -110,6 +110,7 @@ class Recorder:
                 self._next_decision_record_s = start_s + DECISION_RECORD_INTERVAL_S
         self._write_event(events.DecisionsIssued(self._get_time_s(), tuple(decision_ids)))
         if capped_count:
+            self.capped_print_count += capped_count
             self._write_event(events.CappedOfferPrinted(self._get_time_s(), self._store_id, capped_count))
         return event
 

@@ -184,6 +184,8 @@ def inject_faults(system: System, options: RunOptions) -> dict[str, list[str]]:
             if not options.planted_bug:
                 schedule.settle_stores(system)
                 record_state(system)
+            if options.has_caps and (not options.planted_bug or PLANTED_BUGS[options.planted_bug].exhausts_cap):
+                caps.exhaust_print_cap(system)
             break
     return skipped_names
 

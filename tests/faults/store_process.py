@@ -157,9 +157,11 @@ def _serve_checkouts(assignment: StoreAssignment, control: np.void, recorder: Re
         if control["is_held"] and hold_s <= 0:
             control["is_held"] = False
             recorder.client.request_sync()
+        previous_print_count = recorder.capped_print_count
         state = recorder.serve_checkouts(
             MAX_PLAN_OFFER_COUNT * MAX_DECISIONS_PER_OFFER, lambda _: random_source.random() < 0.2 or unredeemed_outcome
         )
         control["view_epoch"], control["view_position"] = state.view_version or (0, 0)
+        control["capped_print_count"] += recorder.capped_print_count - previous_print_count
         control["has_finished_uploading"] = state.has_finished_uploading
         time.sleep(min(load.checkout_interval_s, hold_s) if hold_s > 0 else load.checkout_interval_s)

@@ -72,7 +72,12 @@ CHECKERS = {
         terminals.check_recall_delay,
         terminals.check_recalls_stay_obeyed,
     ),
-    "Caps": (caps.check_print_cap, caps.check_store_quotas, caps.check_offline_terminals_print_no_capped_offer),
+    "Caps": (
+        caps.check_print_cap,
+        caps.check_store_quotas,
+        caps.check_cap_is_delivered,
+        caps.check_offline_terminals_print_no_capped_offer,
+    ),
     "Operations": (
         changes.check_offer_changes_are_durable,
         changes.check_recalls_are_in_every_reply,

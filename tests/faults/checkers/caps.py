@@ -1,4 +1,4 @@
-"""A print cap is never exceeded. The stores whose requests are recorded serve one capped offer.
+"""A print cap is delivered, and never exceeded. The stores whose requests are recorded serve one capped offer.
 
 Crashes waste quota, which could hide an excess in the chain's total. So grants and each store's use are checked too.
 """
@@ -13,6 +13,7 @@ from tests.faults.chain import CAPPED_OFFER_ID, CAPPED_TERMINAL_OFFER_ID
 from tests.faults.history import History, group_by
 
 _CAPPED_IDS = (CAPPED_OFFER_ID, CAPPED_TERMINAL_OFFER_ID)
+MIN_DELIVERED_SHARE = 0.9
 
 
 def count_prints(history: History) -> int:
@@ -58,6 +59,15 @@ def check_store_quotas(history: History) -> Iterator[str]:
     for store_id, count in print_counts.items():
         if count > quotas[store_id]:
             yield f"{store_id} printed {count}; expected at most its quotas of {quotas[store_id]}"
+
+
+def check_cap_is_delivered(history: History) -> Iterator[str]:
+    """After the last fault, the stores print at least 0.9 of an increase of their cap within 120 s."""
+    prints = history.get_events(events.CappedOfferPrinted)
+    for wait in history.get_events(events.CapAwaited):
+        count = sum(each.count for each in prints if wait.start_s <= each.time_s <= wait.time_s)
+        if count < MIN_DELIVERED_SHARE * wait.added_count:
+            yield f"{count} prints in {wait.time_s - wait.start_s:.1f} s after an increase of {wait.added_count}"
 
 
 def check_offline_terminals_print_no_capped_offer(history: History) -> Iterator[str]:
