@@ -34,14 +34,15 @@ def withhold_prints_after_crash() -> None:
 def serve_rounds_to_every_holder() -> None:
     """A wiped store receives its earlier quotas again."""
     from fedbandit.coordinator.caps import transitions
+    from fedbandit.coordinator.state import machine
 
-    apply_claim = transitions._apply_claim
+    apply_claim = transitions.apply_claim
 
     def apply_and_forget(state, claim):
         apply_claim(state, claim)
         state.quotas.forfeited_counts.clear()
 
-    transitions._apply_claim = apply_and_forget
+    transitions.apply_claim = machine.apply_claim = apply_and_forget
 
 
 def rank_capped_offers() -> None:

@@ -2,6 +2,8 @@
 
 import contextlib
 import random
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -26,6 +28,7 @@ from tests.faults.checkers.decisions import AGE_TOLERANCE_S, check_view_age_is_n
 from tests.faults.checkers.privacy import compute_cost_limit
 from tests.faults.checkers.totals import check_totals
 from tests.faults.checkers.views import complete_views
+from tests.faults.cluster import REPOSITORY_DIRECTORY
 from tests.faults.history import History, ProcessRecord
 from tests.faults.in_process import Delivery, Simulation
 from tests.faults.planted_bugs import PLANTED_BUGS
@@ -437,6 +440,13 @@ def test_every_checker_has_a_corruption_or_a_planted_bug():
     names = {checker.__name__ for checkers in CHECKERS.values() for checker in checkers}
     planted_names = {bug.checker_name for bug in PLANTED_BUGS.values()}
     assert {corruption.values[0] for corruption in CORRUPTIONS} | planted_names == names
+
+
+def test_every_planted_bug_can_be_substituted():
+    """A bug that names a deleted function would otherwise fail only in a slow test, after four timeouts."""
+    calls = "b.substitute_in_replica(), b.substitute_in_store(), b.substitute_in_agent(), b.substitute_in_terminal()"
+    script = f"from tests.faults.planted_bugs import PLANTED_BUGS\nfor b in PLANTED_BUGS.values(): {calls}"
+    subprocess.run([sys.executable, "-c", script], cwd=REPOSITORY_DIRECTORY, check=True)
 
 
 def test_intact_history_passes(recorded_files):
