@@ -68,13 +68,25 @@ def record_calls(monkeypatch, name, module=sections):
     return calls
 
 
+@pytest.mark.parametrize("is_during_read", [False, True])
 @pytest.mark.parametrize("changes_again", [False, True])
-def test_each_report_has_the_notices_for_which_its_round_has_time(coordinator, monkeypatch, changes_again):
+def test_each_report_has_the_notices_for_which_its_round_has_time(
+    coordinator, monkeypatch, changes_again, is_during_read
+):
+    """Other work runs between any two patches, because each has a round of its own, and none is built before it."""
+
+    def start_read():
+        assert len(calls) == index
+        if is_during_read:
+            coordinator.apply_change(change)
+
     monkeypatch.setattr(held_downloads, "MAX_CHECK_S", 0.0)
     query, calls = build_query(coordinator.machine.state, CATALOGUE_FORMAT), record_calls(monkeypatch, "compute_patch")
     for index in range(len(SEGMENTS)):
         change = UpdateOffers((f"offer-{index * changes_again}",), is_paused=True)
-        report = request_report(coordinator, query, lambda change=change: coordinator.apply_change(change))
+        if not is_during_read:
+            coordinator.apply_change(change)
+        report = request_report(coordinator, query, start_read)
         assert len(calls) == index + 1
         assert [bool(each.notice) for each in report.groups if each.has_ended] == [True]
         open_groups = [group for group, each in zip(query.groups, report.groups, strict=True) if not each.has_ended]
