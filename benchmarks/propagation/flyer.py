@@ -81,7 +81,7 @@ def main(
     """
     raise_file_limit()
     workload = Workload(clock=Clock(1.0, time.time()), **sizes)
-    settings = Settings(0, workload.store_count, 0.0, 3, cores_per_replica, 0, None, gateway_count, None, True)
+    settings = Settings(workload.store_count, 3, cores_per_replica, 0, None, gateway_count, None, True)
     with start_hard_case(workload, settings) as case:
         recalls = [run_recalls(case, delays_s) for delays_s in [*[[0.0]] * recall_count, [0.0, SECOND_DELAY_S]]]
         case.wait_until_quiet()

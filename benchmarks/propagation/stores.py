@@ -22,7 +22,6 @@ from benchmarks.storm.sections import StoreSections
 from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
 from fedbandit.client.sync.download_schedule import DownloadSchedule
 from fedbandit.client.sync.exchanger import HEARTBEAT_GRACE_REAL_S, HOLD_GRACE_REAL_S, KEEP_ALIVE_REAL_S
-from fedbandit.client.sync.failover import FailureScope
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
@@ -128,8 +127,7 @@ class WatchLoad:
                 link.close()
                 if failure_s is None:
                     record.outages.append((failure_s := now_s, math.inf))
-                scope = FailureScope.SERVER if isinstance(status, int) else FailureScope.LINK
-                next_s = max(next_s, now_s + failover.record_failure(0.0 if hold else now_s - sent_s, 0.0, scope))
+                next_s = max(next_s, now_s + failover.record_failure(0.0 if hold else now_s - sent_s, 0.0))
                 continue
             failover.record_success(0.0 if hold else now_s - sent_s)
             reply = decode_message(reply_body, ViewReply)

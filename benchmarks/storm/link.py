@@ -120,10 +120,10 @@ class Link:
             try:
                 reply = await self._send_request(attempt, request, hedged, silence_timeout_s)
             except OSError as error:
-                if not hedged.record_failure(attempt, time.monotonic()):
+                if not hedged.record_failure(attempt, time.monotonic()) and not outcome.done():
                     outcome.set_exception(error)
                 return
-            if reply[0] == 503 and len(hedged.attempts) > 1:
+            if outcome.done() or (reply[0] == 503 and len(hedged.attempts) > 1):  # The caller can be cancelled.
                 hedged.record_failure(attempt, time.monotonic())
                 return
             hedged.select_winner(attempt, time.monotonic())
