@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol
 
 from fedbandit.protocol.host_tuning import ignore_refusal
 from fedbandit.server.descriptors import DescriptorGuard, estimate_descriptor_count
+from fedbandit.server.run_queue import RunQueueMeter
 
 BACKLOG = 1_024
 OVERLOAD_BACKLOG = 2
@@ -32,7 +33,7 @@ DROP_STEP_COUNT = 8
 MAX_QUEUED_COUNT = 2_000
 """Of a worker's requests that get heartbeats. Those take a tenth of its CPU time at this length."""
 BUSY_CPU_FRACTION = 0.3
-"""Low, because a saturated worker shares its cores with the other workers, the core and etcd."""
+"""Of the time in which a worker's threads run or wait for a CPU."""
 MAX_CORE_QUEUE_LENGTH = 4_000
 """For all workers of a replica together. It covers an election, or commits on slow disks."""
 SATURATED_CORE_CPU_FRACTION = 0.6
@@ -118,6 +119,7 @@ class _Rate:
 
 class Utilization(NamedTuple):
     cpu_fraction: float
+    """Including the wait for a CPU."""
     connection_count: int = 0
     """Without those that are held or queued."""
     tls_lag_s: float = 0.0
@@ -201,7 +203,7 @@ class AdmissionControl:
         self._backlog, self._drop_share = BACKLOG, 0.0
         self._descriptor_end = 0
         self._cpu, self._core_cpu = _Rate(time.process_time()), _Rate(core_load.read_core_cpu_s())
-        self._accepts = _Rate(read_accept_count())
+        self._accepts, self._run_queue = _Rate(read_accept_count()), RunQueueMeter()
 
     @property
     def is_limiting(self) -> bool:
@@ -213,7 +215,8 @@ class AdmissionControl:
         self._core_load.lacks_descriptors = self.descriptors.is_low
         self._cpu.update_count(time.process_time())
         self._core_cpu.update_count(self._core_load.read_core_cpu_s())
-        is_busy = (cpu_fraction := max(self._cpu.average, self._cpu.latest)) > BUSY_CPU_FRACTION
+        cpu_fraction = max(self._cpu.average, self._cpu.latest) + self._run_queue.measure_wait_fraction()
+        is_busy = cpu_fraction > BUSY_CPU_FRACTION
         if is_busy:
             self._accepts.update_count(read_accept_count())
         held_count, queued_count = self._core_load.get_held_count(), self._core_load.get_queued_count()

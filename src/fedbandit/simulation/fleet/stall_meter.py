@@ -5,12 +5,12 @@ sleeping, I/O and computing count, also behind a lock, and competition with othe
 wait can hide a stall that it did not cause, so the longest duration is kept too.
 """
 
-import contextlib
 import math
-import os
 import time
 from collections.abc import Callable
 from typing import ParamSpec, TypeVar
+
+from fedbandit.server.run_queue import read_core_waits_s
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -18,20 +18,6 @@ T = TypeVar("T")
 MAX_STALL_S = 1.0
 SAMPLE_INTERVAL_S = 0.01
 """Calls within it share one reading, so each thread's wait before a call adds at most this much."""
-_TASK_DIRECTORY = "/proc/self/task"
-
-
-def read_core_waits_s() -> dict[str, float]:
-    """Return each thread's total time in the kernel's run queue, by its ID."""
-    waits_s = {}
-    for thread_id in os.listdir(_TASK_DIRECTORY):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
-            descriptor = os.open(f"{_TASK_DIRECTORY}/{thread_id}/schedstat", os.O_RDONLY)
-            try:
-                waits_s[thread_id] = int(os.read(descriptor, 128).split()[1]) / 1e9
-            finally:
-                os.close(descriptor)
-    return waits_s
 
 
 class StallMeter:

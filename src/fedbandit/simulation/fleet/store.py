@@ -25,6 +25,7 @@ from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.increment import Increment
 from fedbandit.protocol.view import ViewVersion
+from fedbandit.server.run_queue import read_core_waits_s
 from fedbandit.simulation.customers import StoreCustomers, draw_redemption_delay_s
 from fedbandit.simulation.fleet.checkouts import (
     CheckoutCursor,
@@ -38,7 +39,7 @@ from fedbandit.simulation.fleet.history import REGRET_BUCKET_COUNT, CouponCounts
 from fedbandit.simulation.fleet.link import SimulatedLink
 from fedbandit.simulation.fleet.messages import ContextTable, Start, StorePlan
 from fedbandit.simulation.fleet.recorder import Recorder
-from fedbandit.simulation.fleet.stall_meter import StallMeter, read_core_waits_s
+from fedbandit.simulation.fleet.stall_meter import StallMeter
 from fedbandit.simulation.fleet.timings import LAUNCH_S
 
 MAINTENANCE_INTERVAL_S = 0.9
