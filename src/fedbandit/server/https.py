@@ -30,7 +30,14 @@ from fedbandit.protocol.host_tuning import ignore_refusal, raise_file_limit
 from fedbandit.protocol.limits import MAX_REQUEST_BYTES
 from fedbandit.replication.group_commit import ROUND_INTERVAL_S, get_next_interval_start_s
 from fedbandit.server import tls_relay
-from fedbandit.server.overload import BACKLOG, AdmissionControl, CoreLoad, LagMeter, reduce_garbage_collection
+from fedbandit.server.overload import (
+    BACKLOG,
+    MIN_TLS_LAG_S,
+    AdmissionControl,
+    CoreLoad,
+    LagMeter,
+    reduce_garbage_collection,
+)
 from fedbandit.server.request_body import BODY_TIMEOUT_S, MIN_BYTES_PER_S
 
 MAX_HEADER_BYTES = 16 * 1024
@@ -41,7 +48,7 @@ CIPHER_SUITES = ["TLS13_AES_128_GCM_SHA256", "TLS13_AES_256_GCM_SHA384", "TLS13_
 """In the order of preference. Processors accelerate SHA-256, and the P-256 keys have 128 bits of security too."""
 BODY_TIMEOUT_CHECK_INTERVAL_S = 5.0
 ADMISSION_INTERVAL_S = 0.1
-"""Between batches. Handshakes can use up the descriptors and the CPU without completing one request."""
+"""Also between batches. Handshakes can use up the descriptors and the CPU without completing one request."""
 MAX_PREALLOCATED_DESCRIPTOR_COUNT = 16_384
 PORT_RETRY_COUNT = 10
 PORT_RETRY_DELAY_S = 0.1
@@ -140,7 +147,7 @@ class _Batcher:
         self._loop = asyncio.get_running_loop()
         self._requests: collections.deque[tuple[HTTPProtocol, Scope, bytes | None]] = collections.deque()
         self._is_batch_scheduled = False
-        self._last_callback_s = 0.0
+        self._last_callback_s = self._next_admission_s = 0.0
         self._lag_meter = LagMeter()
         self._reads: dict[HTTPProtocol, _Read] = {}
         """The bodies that are being read. The thread that removes one owns its request."""
@@ -206,9 +213,18 @@ class _Batcher:
                 return
             self._is_batch_scheduled = True
         self._loop.call_later(get_next_batch_s(self._lead_s) - time.monotonic(), self._handle_batch)
-        self._admission.update_limits(self._lag_meter.take_lag_s(time.monotonic()))
+        self._update_admission(time.monotonic())
         for _ in range(len(self._requests)):
             self._handle_request(*self._requests.popleft())
+
+    def _update_admission(self, now_s: float) -> None:
+        """An update takes as long as 30 requests, so it precedes every batch only near a limit."""
+        admission, lag_s = self._admission, self._lag_meter.take_lag_s(now_s)
+        admission.descriptors.check_usage()
+        is_near_limit = admission.is_limiting or admission.descriptors.is_low or lag_s > MIN_TLS_LAG_S
+        if is_near_limit or now_s >= self._next_admission_s:
+            self._next_admission_s = now_s + ADMISSION_INTERVAL_S
+            admission.update_limits(lag_s)
 
 
 async def serve_https(handle_request: RequestHandler, listener: Listener, core_load: CoreLoad) -> None:
