@@ -22,6 +22,7 @@ import click
 from benchmarks.storm.chain import build_exchanges, create_chain
 from benchmarks.storm.exchanges import Exchange
 from benchmarks.storm.generator import DUPLICATE_PROBABILITY, ExchangeRecord, LoadResult, run_load
+from benchmarks.storm.packet_loss import drop_packets
 from benchmarks.storm.scenario import SETTLE_S, WARM_UP_STORE_COUNT, Scenario, measure_storm
 from benchmarks.storm.summary import check_totals
 from benchmarks.storm.targets import start_fedbandit
@@ -32,6 +33,7 @@ from fedbandit.cli.output import json_option, write_json
 from fedbandit.protocol.messages import RESERVE_PATH, UPLOAD_PATH
 from fedbandit.protocol.store_config import PrivacyConfig
 from fedbandit.protocol.version import VERSION
+from fedbandit.server.config import load_replica_config
 from fedbandit.server.gateway.config import GatewayConfig, load_gateway_config
 from fedbandit.server.gateway.link import RemoteCoreLink
 from fedbandit.server.gateway.messages import LINK_FORMAT, Hello, RelayedRequest, WorkerLoad
@@ -50,10 +52,15 @@ class LinkLoad:
     link_count: int
     window_s: float
     round_trip_s: float
+    lost_port: int | None = None
+    """The links to it lose every packet from the middle of the window on."""
 
     async def run_share(self, index: int, share_count: int, start_s: float) -> LoadResult:
         result, indexes = LoadResult(), range(index, self.link_count, share_count)
         workers = [_GatewayWorker(self, each, start_s + CONNECTION_DURATION_S, result) for each in indexes]
+        for worker in workers:
+            delay_s = start_s + CONNECTION_DURATION_S + self.window_s / 2 - time.time()
+            asyncio.get_running_loop().call_later(delay_s, worker.cut_link, self.lost_port)
         await asyncio.gather(*(worker.run() for worker in workers))
         return result
 
@@ -70,6 +77,10 @@ class _GatewayWorker:
             (due_s, self._list_requests(each), [due_s]) for due_s, each in zip(schedule, exchanges, strict=True)
         )
         self._continued, self._open_count = deque(), len(exchanges)
+
+    def cut_link(self, port: int | None) -> None:
+        if (connection := self._link._connection) is not None and connection.address.port == port:
+            drop_packets(connection._transport.get_extra_info("socket"))
 
     def _list_requests(self, exchange: Exchange) -> list[RelayedRequest]:
         token, requests = self._load.tokens[exchange.increment.store_id], []
@@ -117,7 +128,7 @@ class _GatewayWorker:
 @click.option("--generators", "generator_count", default=8, help="CPUs. The replicas have the others.")
 @click.option("--round-trip", "round_trip_s", default=0.08, help="Seconds.")
 @click.option("--storms", "storm_count", default=2, help="On one cluster. Only the first has first contacts.")
-@click.option("--fault", type=click.Choice(["kill-leader", "freeze-leader"]), help="In one more storm.")
+@click.option("--fault", type=click.Choice(["kill-leader", "freeze-leader", "power-loss"]), help="In one more storm.")
 @json_option
 def main(
     store_count: int,
@@ -151,8 +162,11 @@ def main(
             for each, exchanges in zip(faults, storms[1:], strict=True):
                 time.sleep(2 * SETTLE_S)
                 delay_s = CONNECTION_DURATION_S + load.window_s / 2
-                scenario = Scenario(store_count, enrolled_count, offer_count, 2 * delay_s, 3, 0, worker_count, each)
-                storm = replace(load, exchanges=exchanges)
+                storm, name = replace(load, exchanges=exchanges), each
+                if each == "power-loss":
+                    leader = load_replica_config(chain.replica_config_paths[target.cluster.find_leader()])
+                    storm, name = replace(storm, lost_port=leader.gateway_port), "freeze-leader"
+                scenario = Scenario(store_count, enrolled_count, offer_count, 2 * delay_s, 3, 0, worker_count, name)
                 runs.append(figures := measure_storm(scenario, storm, target.cluster, None, cpu_sets, generator_cpus))
                 click.echo(
                     f"{each or 'no fault':14} p50 {figures['p50_s']:.3f} s  p99 {figures['p99_s']:.3f} s  "

@@ -7,6 +7,7 @@ import typing
 import msgspec
 import pytest
 
+from benchmarks.storm.packet_loss import drop_packets
 from fedbandit.server.channel import Channel
 from fedbandit.server.core_link import Window
 from fedbandit.server.gateway import link as link_module
@@ -30,6 +31,10 @@ class FakeReplica:
     def accept_link(self):
         self.request_ids, self.channel = [], Channel(tuple[int, typing.Any], self._receive_message)
         return self.channel
+
+    def set_power(self, has_power):
+        self.is_silent = not has_power
+        drop_packets(self.channel._transport.get_extra_info("socket"), is_dropping=not has_power)
 
     def _receive_message(self, message):
         if message[1][0] == Hello.__struct_config__.tag:
@@ -107,11 +112,10 @@ def test_open_requests_move_from_a_silent_replica_and_return_to_the_preferred_on
     run_with_link(check_failover)
 
 
-def test_open_requests_move_before_the_silence_timeout_if_another_replica_answers(monkeypatch):
+def test_open_requests_move_before_the_silence_timeout_from_a_replica_without_power(monkeypatch):
     async def check_failover(link, first, second, statuses):
-        first.is_silent = True
+        first.set_power(False)
         await wait_until(lambda: second.request_ids == [0, 1])
-        await first.channel.closed.wait()
 
     for name in ("MAX_SILENT_INTERVAL_COUNT", "MAX_STALLED_INTERVAL_COUNT"):
         monkeypatch.setattr(link_module, name, 10_000)
@@ -120,30 +124,33 @@ def test_open_requests_move_before_the_silence_timeout_if_another_replica_answer
 
 def test_link_stays_if_its_replica_answers_before_the_other_one(monkeypatch):
     async def check_link(link, first, second, statuses):
-        first.is_silent = second.is_silent = True
+        first.set_power(False)
+        second.is_silent = True
         await wait_until(lambda: second.channel)
-        first.is_silent = False
+        first.set_power(True)
         first.channel.send((0, Response(200)))
         first._send_grants(first.channel)
         await wait_until(lambda: statuses)
         second.is_silent = False
         second._send_grants(spare := second.channel)
         await spare.closed.wait()
-        assert first.request_ids == [0, 1, 2] and not second.request_ids and not first.channel.closed.is_set()
+        await wait_until(lambda: first.request_ids == [0, 1, 2])
+        assert not second.request_ids and not first.channel.closed.is_set()
 
     for name in ("CONNECT_TIMEOUT_S", "MAX_SILENT_INTERVAL_COUNT", "MAX_STALLED_INTERVAL_COUNT"):
         monkeypatch.setattr(link_module, name, 10_000)
     run_with_link(check_link)
 
 
-@pytest.mark.parametrize("cause", ["busy core", "congestion"])
-def test_link_does_not_move_early_from_a_busy_core_or_on_a_congested_path(monkeypatch, cause):
+@pytest.mark.parametrize("cause", ["busy worker", "congestion"])
+def test_link_does_not_move_early_from_a_busy_worker_or_on_a_congested_path(monkeypatch, cause):
     async def check_link(link, first, second, statuses):
         if cause == "congestion":
             monkeypatch.setattr(link._congestion, "end_ping", lambda: None)
-            link._congestion.request_count, first.is_silent = 100, True
-        first.is_core_frozen = True
-        await wait_until(lambda: link._connection.silent_count > 2 * link_module.MAX_IDLE_INTERVAL_COUNT)
+            link._congestion.request_count = 100
+            first.set_power(False)
+        first.is_silent = True
+        await wait_until(lambda: link._connection.silent_count > 3 * link_module.MAX_UNREACHABLE_INTERVAL_COUNT)
         assert second.channel is None
 
     for name in ("MAX_SILENT_INTERVAL_COUNT", "MAX_STALLED_INTERVAL_COUNT"):

@@ -34,6 +34,7 @@ from fedbandit.server.gateway.messages import (
     RelayedRequest,
     WorkerLoad,
 )
+from fedbandit.server.gateway.tcp_state import read_unacknowledged_s
 from fedbandit.server.hold_messages import HoldQuery
 from fedbandit.server.http import (
     EXPIRED_RESPONSE,
@@ -55,9 +56,9 @@ NEXT_ADDRESS_DELAY_S = 0.3
 """An attempt that takes longer goes on beside one to the next replica, as in RFC 8305."""
 MAX_SILENT_INTERVAL_COUNT = 6
 """Intervals are counted, so that a busy or paused gateway does not leave a replica that works."""
-MAX_IDLE_INTERVAL_COUNT = 3
-"""Without any byte. The replica's worker answers a ping in each interval, however busy its core is. The link then moves
-if another replica answers first, so it has moved when the election ends."""
+MAX_UNREACHABLE_INTERVAL_COUNT = 2
+"""Without a packet from the replica's kernel, although data is unacknowledged, which no load causes. The link then
+moves if another replica answers first, so it has moved when the election ends."""
 MAX_STALLED_INTERVAL_COUNT = 15
 """Without a response to any request. A replica that is cut off from its peers goes on granting for several seconds."""
 MAX_TIMEOUT_FACTOR = 8
@@ -93,9 +94,8 @@ class _Connection(Channel):
         self.end_reason = "the connection was closed"
         self.grant = Grant(None)
         self.has_answered = asyncio.Event()
-        self.silent_count = self.stalled_count = self.idle_count = 0
-        self.is_idle = asyncio.Event()
-        """Set from `MAX_IDLE_INTERVAL_COUNT` on, until the next byte arrives."""
+        self.silent_count = self.stalled_count = self._unreachable_count = 0
+        self.is_unreachable = asyncio.Event()
         self.needed_factor = 0.0
         """The highest ratio of either count to its limit, since it was last reset."""
         self._on_response = on_response
@@ -108,13 +108,21 @@ class _Connection(Channel):
             self.close()
         self.has_answered.set()
 
+    def count_interval(self) -> None:
+        self.silent_count += 1
+        is_unanswered = read_unacknowledged_s(self._transport.get_extra_info("socket")) >= GRANT_INTERVAL_S
+        self._unreachable_count = self._unreachable_count + 1 if is_unanswered else 0
+        if self._unreachable_count >= MAX_UNREACHABLE_INTERVAL_COUNT:
+            self.is_unreachable.set()
+        else:
+            self.is_unreachable.clear()
+
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self.has_answered.set()
 
     def data_received(self, data: bytes) -> None:
-        self.idle_count = 0
-        self.is_idle.clear()
+        self.is_unreachable.clear()
         super().data_received(data)
         if self.has_partial_frame:  # A grant arrives whole.
             self.silent_count = self.stalled_count = 0
@@ -260,7 +268,7 @@ class RemoteCoreLink:
             sorted(self._requests, key=lambda each: type(self._requests[each].request) is not HoldQuery)
         )
         preferred = asyncio.create_task(self._return_to_preferred(connection))
-        responsive = asyncio.create_task(self._leave_idle_replica(connection, others))
+        responsive = asyncio.create_task(self._leave_unreachable(connection, others))
         try:
             await self._watch_connection(connection)
         finally:
@@ -291,10 +299,7 @@ class RemoteCoreLink:
 
     def _check_timeouts(self, connection: _Connection) -> None:
         sent_count = self.get_queue_length() - len(self._unsent_ids)
-        connection.silent_count += 1
-        connection.idle_count += 1
-        if connection.idle_count >= MAX_IDLE_INTERVAL_COUNT:
-            connection.is_idle.set()
+        connection.count_interval()
         connection.stalled_count = connection.stalled_count + 1 if sent_count else 0
         self._unanswered_count = self._unanswered_count + 1 if self.get_queue_length() else 0
         silent_factor = connection.silent_count / MAX_SILENT_INTERVAL_COUNT
@@ -320,13 +325,13 @@ class RemoteCoreLink:
                 connection.end("the preferred replica has returned")
                 return preferred
 
-    async def _leave_idle_replica(self, connection: _Connection, others: Sequence[ReplicaAddress]) -> _Connection:
+    async def _leave_unreachable(self, connection: _Connection, others: Sequence[ReplicaAddress]) -> _Connection:
         """Another replica's grant shows that the cause is neither this process nor its network."""
         while True:
-            await connection.is_idle.wait()
+            await connection.is_unreachable.wait()
             if self._is_healthy() and (replacement := await self._connect_any(others)):
-                if connection.is_idle.is_set():
-                    connection.end("it is silent, and another replica answers")
+                if connection.is_unreachable.is_set():
+                    connection.end("it is unreachable, and another replica answers")
                     self._timeout_factor = min(2, MAX_TIMEOUT_FACTOR)
                     return replacement
                 replacement.end("the first replica has answered")
