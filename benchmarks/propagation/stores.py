@@ -160,7 +160,7 @@ class WatchLoad:
                 interval_s = draw_interval_s(self.interval_s, random_source)
                 schedule.schedule_download(sent_s + reply.held_s, interval_s, is_model_early=self.is_model_early)
                 if view.lacks_quotas:
-                    schedule.request_download()
+                    schedule.request_claim(is_held=hold is not None)
 
 
 def draw_interval_s(interval_s: float, random_source: random.Random) -> float:

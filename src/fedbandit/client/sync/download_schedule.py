@@ -121,6 +121,13 @@ class DownloadSchedule:
         """
         self._is_continuing, self._pause_end_s = True, -math.inf
 
+    def request_claim(self, *, is_held: bool) -> None:
+        """Call it for a view that lacks quotas. A round of grants ends every hold, so their claims queue like parts."""
+        if is_held and not self._min_interval_s:
+            self.continue_download()
+        else:
+            self.request_download()
+
     def record_unchanged_view(self, hold: Hold, sent_s: float, *, was_held: bool = False) -> None:
         """A replica that is full answers at once, and the store asks again only when a short hold would end."""
         interval_s = min(hold.timeout_s, DISPLACED_HOLD_INTERVAL_REAL_S if was_held else MAX_HOLD_LIMIT_REAL_S)

@@ -280,8 +280,10 @@ class Synchronizer:
             return
         is_unchanged = previous is not None and view.tags == previous.tags and reply.view.quota_grant is None
         self._observe_ledger(reply.view.version, reply.ledger)
-        self._accept_view(reply.view, view, reply.ledger, now_s, len(request.body) + reply_byte_count)
-        if hold is not None and self.view is view and is_unchanged:
+        self._accept_view(
+            reply.view, view, reply.ledger, now_s, len(request.body) + reply_byte_count, is_held=hold is not None
+        )
+        if hold is not None and self.view is view and is_unchanged and not reply.view.lacks_quotas:
             self.schedule.record_unchanged_view(hold, request.sent_s, was_held=reply.held_s > 0)
 
     def _handle_incomplete_view(self, request: Request, view: View, now_s: float) -> None:
@@ -390,7 +392,14 @@ class Synchronizer:
                 self._quotas.forfeit_quotas()
 
     def _accept_view(
-        self, view: View, decoded_view: DecodedView, ledger: messages.Ledger, now_s: float, byte_count: int
+        self,
+        view: View,
+        decoded_view: DecodedView,
+        ledger: messages.Ledger,
+        now_s: float,
+        byte_count: int,
+        *,
+        is_held: bool = False,
     ) -> None:
         confirmed_s, resend_error = decoded_view.confirmed_s, None
         if self._uploader.resends:
@@ -418,7 +427,7 @@ class Synchronizer:
         )
         self._quotas.accept_view(decoded_view.catalogue, view, now_s)
         if view.lacks_quotas:
-            self.schedule.request_download()
+            self.schedule.request_claim(is_held=is_held)
         failure = self._get_upload_failure()
         self.view, self.is_online, self.last_error = decoded_view, True, None if failure is None else failure.error
         if resend_error is not None:
