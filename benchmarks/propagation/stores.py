@@ -25,11 +25,12 @@ from fedbandit.client.sync.exchanger import HEARTBEAT_GRACE_REAL_S, HOLD_GRACE_R
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.clock import Clock
 from fedbandit.protocol.codec import decode_message, encode_message
-from fedbandit.protocol.messages import VIEW_PATH, ViewReply, ViewRequest
+from fedbandit.protocol.messages import VIEW_PATH, HeldViewReply, ViewRequest
 from fedbandit.protocol.view import ViewVersion
 
 INTERVAL_JITTER = 0.3
 SAMPLE_INTERVAL_S = 0.02
+POLL_INTERVAL_S = 0.003
 
 
 class StoreRecord(NamedTuple):
@@ -70,6 +71,7 @@ class WatchLoad:
         store_tasks, samples = [], []
         gc.disable()  # A collection would stop thousands of stores for half a second.
         async with asyncio.TaskGroup() as tasks:
+            store_tasks.append(tasks.create_task(_poll_sockets()))
             for store_id in self.store_ids[index::share_count]:
                 result.stores.append(record := StoreRecord([], [], [], []))
                 first_s = start_s + random_source.uniform(0, self.window_s)
@@ -130,7 +132,9 @@ class WatchLoad:
                 next_s = max(next_s, now_s + failover.record_failure(0.0 if hold else now_s - sent_s, 0.0))
                 continue
             failover.record_success(0.0 if hold else now_s - sent_s)
-            reply = decode_message(reply_body, ViewReply)
+            reply = decode_message(reply_body, HeldViewReply)
+            if hold and sent_s + reply.next_request_s > next_s:  # Like `Engine`, it skips at most one snapshot.
+                next_s += PERSIST_INTERVAL_REAL_S
             if reply.view.version < version or reply.held_s > now_s - sent_s:
                 raise AssertionError(f"{store_id} got {reply.view.version} after {version}, held {reply.held_s} s")
             view, version = reply.view, reply.view.version
@@ -161,6 +165,13 @@ class WatchLoad:
                 schedule.schedule_download(sent_s + reply.held_s, interval_s, is_model_early=self.is_model_early)
                 if view.lacks_quotas:
                     schedule.request_claim(is_held=hold is not None)
+
+
+async def _poll_sockets() -> None:
+    """The event loop then never waits on a socket. On one machine, each write of a server would pay for waking it."""
+    while True:
+        time.sleep(POLL_INTERVAL_S)
+        await asyncio.sleep(0)
 
 
 def draw_interval_s(interval_s: float, random_source: random.Random) -> float:
