@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedbandit import StoreClient
 from fedbandit.client.background.engine import PERSIST_INTERVAL_REAL_S
@@ -10,6 +11,8 @@ from fedbandit.client.storage.database import Database
 from fedbandit.coordinator.operator_changes.changes import UpdateOffers
 from fedbandit.privacy.padding import find_next_slot_s
 from fedbandit.protocol.catalogue import Catalogue, Offer
+from fedbandit.protocol.codec import decode_message, encode_message
+from fedbandit.protocol.messages import HeldViewReply
 from tests.client.harness import START_S, Coordinator, ManualClock, Store
 from tests.client.holding_link import HoldingLink
 from tests.client.test_held_downloads import RarePlanner
@@ -75,3 +78,22 @@ def test_request_after_a_hold_that_ends_before_a_snapshot_does_not_show_its_runn
         return store.link.exchanges[request_count].time_s
 
     assert get_request_time_s(0.001) == pytest.approx(get_request_time_s(0.006), rel=0, abs=1e-4)
+
+
+@pytest.mark.parametrize(("pause_s", "skipped_count"), [(0.0, 0), (0.4, 0), (0.6, 1), (1.2, 1), (1e6, 1)])
+def test_notice_applies_at_once_and_delays_the_next_hold_by_at_most_one_snapshot(tmp_path, pause_s, skipped_count):
+    def add_pause(path, status, body):
+        store.link.rewrite_reply = None
+        return status, encode_message(replace(decode_message(body, HeldViewReply), next_request_s=next_request_s))
+
+    store, _ = create_store(tmp_path, 3, 0.0)
+    run_until_before_snapshot(store, 0.5)
+    start_s, request_count = store.clock.true_s, len(store.link.exchanges)
+    next_request_s = start_s + pause_s - store.link.exchanges[-1].time_s
+    store.link.sends_notices, store.link.rewrite_reply = True, add_pause
+    store.coordinator.apply_change(UpdateOffers(("0",), is_paused=True))
+    store.run_for(0.1)
+    assert "0" not in [offer.offer_id for offer in store.client.get_ranking()]
+    store.run_for(5)
+    expected_s = start_s + 0.5 + skipped_count * PERSIST_INTERVAL_REAL_S
+    assert store.link.exchanges[request_count].time_s == pytest.approx(expected_s, rel=0, abs=1e-3)

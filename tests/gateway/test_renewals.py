@@ -55,8 +55,8 @@ class Worker:
         (report,) = held_downloads.GroupChecker(b"", self.core_id).build_reports(self.state, [query], [0.0])
         respond(Response(TICKET_STATUS, encode_message(report)))
         self.answer_requests()
-        while self.downloads._writes:
-            self.downloads._write_reply(*self.downloads._writes.popleft())
+        self.downloads.batches.process_batch()
+        self.answer_requests()
 
     def recall_offer(self, offer_id):
         self.responses.clear()
@@ -70,6 +70,9 @@ class Stream:
 
     def __init__(self, responses, store_id):
         self.write_response = lambda response: responses.update({store_id: response})
+
+    def watch_connection(self):
+        pass
 
 
 @pytest.fixture
@@ -151,7 +154,7 @@ def test_holds_that_outlast_a_rollback_of_the_log_return_to_the_core_with_their_
 
 def test_hold_that_is_abandoned_in_the_queue_does_not_reach_the_core(monkeypatch):
     monkeypatch.setattr(Worker, "window", Window(100, 0))
-    monkeypatch.setattr(Stream, "watch_connection", lambda self: setattr(self, "is_disconnected", True), raising=False)
+    monkeypatch.setattr(Stream, "watch_connection", lambda self: setattr(self, "is_disconnected", True))
     (worker := Worker()).hold_downloads(STORE_IDS[:2])
     for now_s in (0, worker_module.WATCH_INTERVAL_S):
         worker.downloads._watch_queue(now_s)

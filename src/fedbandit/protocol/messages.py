@@ -108,6 +108,13 @@ class ViewReply(Message, frozen=True):
     """The view includes everything that committed until this many real seconds after the request arrived."""
 
 
+class HeldViewReply(ViewReply, frozen=True):
+    """Any `ViewReply` decodes as one. A server sends the appended field only while it writes many notices."""
+
+    next_request_s: Seconds = 0.0
+    """Until this many real seconds after the request arrived, the store's next download would delay other notices."""
+
+
 class ReserveRequest(Message, frozen=True):
     """Asks for `sequence`, which is granted to the first digest only, and only above every earlier grant."""
 

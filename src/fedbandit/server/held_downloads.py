@@ -6,6 +6,7 @@ Invariants:
 - Every heartbeat and notice follows a report, and so a quorum read. Without reports, the stores time out and move on.
 - Any other reply comes from the core, like that to a new request.
 - At most the window's `hold_count` wait for the core. The others wait here, so that uploads go on.
+- A hold keeps its ticket during that wait, unless its store's settings have changed, so a notice overtakes the queue.
 - A hold that its store abandons during that wait does not reach the core.
 """
 
@@ -14,15 +15,17 @@ import heapq
 import itertools
 import operator
 import time
-from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from typing import Any, Protocol
 
 from msgspec.structs import replace
 
 from fedbandit.protocol.codec import decode_message, encode_message
 from fedbandit.server.core_link import CoreLink
+from fedbandit.server.hold_batches import HoldBatches
 from fedbandit.server.hold_messages import (
     TICKET_STATUS,
     GroupReport,
@@ -31,6 +34,7 @@ from fedbandit.server.hold_messages import (
     HoldTicket,
     Renewal,
     Revision,
+    complete_notice,
     remove_personal_fields,
 )
 from fedbandit.server.http import EXPIRED_RESPONSE, Response
@@ -38,9 +42,13 @@ from fedbandit.server.http import EXPIRED_RESPONSE, Response
 TIMER_INTERVAL_S = 0.05
 MAX_REPORT_INTERVAL_S = 0.5
 WATCH_INTERVAL_S = 2.0
-WRITE_INTERVAL_S = 0.01
-WRITES_PER_INTERVAL = 250
-"""About what a worker's HTTPS thread sends in that time. A longer queue in that thread would delay uploads."""
+NOTICE_S = 40e-6
+"""About the time in which a worker writes one."""
+MIN_PAUSE_S = 0.05
+"""If the notices take longer, they ask their stores to hold again only after the last one."""
+RETURN_INTERVAL_S = 2.0
+"""A store holds again within this time after a reply."""
+MIN_REMOVED_TIMER_COUNT = 250
 RENEWAL_TIMEOUT_S = 30.0
 """After the last notice."""
 MAX_UNLOGGED_S = 60.0
@@ -73,6 +81,8 @@ class _Download:
     """None unless it has a valid ticket."""
     end_s: float = 0.0
     is_finished: bool = False
+    has_waited: bool = False
+    """See `StoreRequest.has_waited`."""
     is_renewed: bool = False
     """Whether its ticket is the worker's own, and so has followed no quorum read."""
 
@@ -83,6 +93,8 @@ class _Group:
     """The first one."""
     revision: Revision
     estimates_tag: bytes
+    has_ended: bool = False
+    """Its holds are in the queue. It is queried again only after another change, which can be a recall."""
     downloads: dict[_Download, None] = field(default_factory=dict)
 
 
@@ -102,7 +114,7 @@ class _Timers:
                 yield download
 
     def remove_finished_downloads(self, open_count: int) -> None:
-        if len(self._entries) > 4 * open_count + WRITES_PER_INTERVAL:
+        if len(self._entries) > 4 * open_count + MIN_REMOVED_TIMER_COUNT:
             self._entries = [entry for entry in self._entries if not entry[2].is_finished]
             heapq.heapify(self._entries)
 
@@ -113,7 +125,11 @@ class HeldDownloads:
         self._core, self._forward = core, core.forward
         self._max_count = max_count
         self._forwarded_count = 0
-        self._queue: deque[_Download] = deque()
+        self.batches = HoldBatches(self._write_reply, self._forward_queued)
+        self._returning_ids: tuple[set[str], set[str]] = set(), set()
+        """The stores whose holds have ended in this `RETURN_INTERVAL_S`, and in the previous one."""
+        self._next_rotation_s = 0.0
+        self._queue: OrderedDict[_Download, None] = OrderedDict()
         self._groups: dict[bytes, _Group] = {}
         self._downloads_by_store: dict[str, _Download] = {}
         """Those that have a ticket."""
@@ -124,13 +140,19 @@ class HeldDownloads:
         self._renewal_deadline_s, self._core_id = 0.0, b""
         self._renewals: deque[tuple[bytes, Renewal]] = deque()
         self._end_timers, self._heartbeat_timers = _Timers(), _Timers()
-        self._writes: deque[tuple[_Download, Response | None]] = deque()
-        """None stands for a heartbeat."""
         self._revision: Revision | None = None
         """Of the last report, or of the first ticket. None while no query is open."""
-        self._has_work = asyncio.Event()
+        self._has_downloads = asyncio.Event()
         self._next_watch_s = 0.0
         self._last_queued: _Download | None = None
+
+    def get_returning_count(self) -> int:
+        """Return how many stores have just had a reply, and keep their connections for the next hold."""
+        if (now_s := time.monotonic()) >= self._next_rotation_s:
+            is_recent = now_s < self._next_rotation_s + RETURN_INTERVAL_S
+            self._returning_ids = set(), self._returning_ids[0] if is_recent else set()
+            self._next_rotation_s = now_s + RETURN_INTERVAL_S
+        return sum(map(len, self._returning_ids))
 
     def add_download(self, request: Any, stream: ReplyStream) -> None:
         """Beyond `max_count`, the request is answered at once."""
@@ -139,33 +161,38 @@ class HeldDownloads:
             return
         download = _Download(request, stream, time.monotonic())
         self.count += 1
+        for store_ids in self._returning_ids:
+            store_ids.discard(request.store_id)
         if request.hold.heartbeat_s:
             self._heartbeat_timers.add_timer(download.start_s + request.hold.heartbeat_s, download)
         if not self._renew_ticket(download):
-            self._queue.append(download)
+            self._queue[download] = None
             self._forward_queued()
-        self._has_work.set()
+        self._has_downloads.set()
 
     def refuse_downloads(self, count: int, response: Response) -> None:
         """End the `count` oldest holds that have a ticket."""
         for download in list(itertools.islice(self._downloads_by_store.values(), count)):
-            self._cancel_ticket(download)
-            self._writes.append((download, response))
+            self._answer_download(download, response)
 
     async def run(self) -> None:
+        await asyncio.gather(self._run_timers(), self.batches.run())
+
+    async def _run_timers(self) -> None:
         while True:
-            await self._has_work.wait()
-            now_s = time.monotonic()
-            due = self._end_timers.pop_due_downloads(now_s)
-            self._end_holds([each for each in due if each.group is not None and each.end_s <= now_s])
-            for _ in range(min(len(self._writes), WRITES_PER_INTERVAL)):
-                self._write_reply(*self._writes.popleft())
-            self._watch_queue(now_s)
+            await self._has_downloads.wait()
+            self._check_timers(time.monotonic())
+            if not self.count:
+                self._has_downloads.clear()
+            await asyncio.sleep(TIMER_INTERVAL_S)
+
+    def _check_timers(self, now_s: float) -> None:
+        due = self._end_timers.pop_due_downloads(now_s)
+        self._queue_holds([each for each in due if each.group is not None and each.end_s <= now_s])
+        self._watch_queue(now_s)
+        if not self.batches.write_count:
             self._end_timers.remove_finished_downloads(self.count)
             self._heartbeat_timers.remove_finished_downloads(self.count)
-            if not self.count:
-                self._has_work.clear()
-            await asyncio.sleep(now_s + (WRITE_INTERVAL_S if self._writes else TIMER_INTERVAL_S) - time.monotonic())
 
     def _watch_queue(self, now_s: float) -> None:
         """If a download has been queued since the last check, watch the connections of all queued ones."""
@@ -174,17 +201,20 @@ class HeldDownloads:
                 for download in self._queue:
                     download.stream.watch_connection()
             self._next_watch_s = now_s + WATCH_INTERVAL_S
-            self._last_queued = self._queue[-1] if self._queue else None
+            self._last_queued = next(reversed(self._queue), None)
 
     def _forward_queued(self) -> None:
-        while self._queue and self._forwarded_count < self._core.window.hold_count:
-            if (download := self._queue.popleft()).stream.is_disconnected:
+        while self._queue and self._forwarded_count < self._core.window.hold_count and self.batches.take_slot():
+            download, _ = self._queue.popitem(last=False)
+            self._cancel_ticket(download)
+            if download.stream.is_disconnected:
                 self._write_reply(download, EXPIRED_RESPONSE)
                 continue
             if self._renew_ticket(download):
                 continue
             self._forwarded_count += 1
-            request = replace(download.request, held_s=time.monotonic() - download.start_s)
+            held_s = time.monotonic() - download.start_s
+            request = replace(download.request, held_s=held_s, has_waited=download.has_waited)
             self._forward(request, lambda response, download=download: self._receive_response(download, response))  # type: ignore[misc]
 
     def _receive_response(self, download: _Download, response: Response) -> None:
@@ -198,11 +228,11 @@ class HeldDownloads:
     def _renew_ticket(self, download: _Download) -> bool:
         """Return whether the core would issue a ticket for a group that exists, and learn only the catalogue's tag."""
         request = download.request
-        if request.has_waited or (recalled := self._recalled.get(request.store_id)) is None:
+        if download.has_waited or (recalled := self._recalled.get(request.store_id)) is None:
             return False
         previous, audience = recalled
         group = self._groups_by_key.get((audience, encode_message(remove_personal_fields(request.known))))
-        if group is None or _get_reported_fields(request) != _get_reported_fields(previous):
+        if group is None or group.has_ended or _get_reported_fields(request) != _get_reported_fields(previous):
             return False
         hold, has_model = request.hold, request.known.estimates_tag == group.estimates_tag
         duration_s = hold.timeout_s if has_model else min(hold.timeout_s, hold.estimates_delay_s)
@@ -234,6 +264,8 @@ class HeldDownloads:
         if (group := self._groups.get(ticket.group)) is None:
             group = self._groups[ticket.group] = _Group(ticket, ticket.revision, ticket.estimates_tag)
             self._groups_by_key[ticket.audience, ticket.known_key] = group
+        elif group.has_ended:  # A later change has restored its catalogue.
+            group.has_ended, group.revision = False, ticket.revision
         self._update_model(group, ticket.estimates_tag)
         download.group, group.downloads[download] = group, None
         self._downloads_by_store[download.request.store_id] = download
@@ -261,16 +293,26 @@ class HeldDownloads:
                 if self._groups_by_key.get(key := (group.ticket.audience, group.ticket.known_key)) is group:
                     del self._groups_by_key[key]
 
-    def _end_holds(self, downloads: Iterable[_Download]) -> None:
-        """Let the core answer each download."""
-        for download in dict.fromkeys(downloads):
-            download.request = replace(download.request, has_waited=True)
+    def _end_holds(self, downloads: Sequence[_Download]) -> None:
+        """Let only the core answer each download."""
+        for download in downloads:
             self._cancel_ticket(download)
-            self._queue.append(download)
+        self._queue_holds(downloads)
+
+    def _queue_holds(self, downloads: Iterable[_Download]) -> None:
+        """Let the core answer each download, unless a notice comes first."""
+        for download in downloads:
+            download.has_waited, self._queue[download] = True, None
         self._forward_queued()
 
+    def _answer_download(self, download: _Download, response: Response) -> None:
+        self._cancel_ticket(download)
+        self._queue.pop(download, None)
+        self.batches.add_write(download, response)
+
     def _send_query(self, revision: Revision) -> None:
-        groups, sent_s = list(self._groups.values()), time.monotonic()
+        groups = [group for group in self._groups.values() if not (group.has_ended and group.revision == revision)]
+        sent_s = time.monotonic()
         self._revision, may_wait = revision, all(group.revision == revision for group in groups)
         renewals = defaultdict(list)
         for _ in range(min(len(self._renewals), MAX_RENEWALS_PER_QUERY)):
@@ -292,10 +334,14 @@ class HeldDownloads:
             self._recalled.pop(store_id, None)
         changed_ids = held if report.changed_store_ids is None else report.changed_store_ids
         self._end_holds([held[store_id] for store_id in changed_ids if store_id in held])
-        for group, group_report in zip(groups, report.groups, strict=True):
-            if not group_report.has_ended:  # Otherwise its remaining holds need the next report at once.
-                group.revision = report.revision
-            self._apply_group_report(group, group_report, sent_s + report.waited_s)
+        pairs = list(zip(groups, report.groups, strict=True))
+        pause_s = NOTICE_S * (self.batches.write_count + sum(len(x.downloads) for x, each in pairs if each.notice))
+        pause_end_s = time.monotonic() + pause_s if pause_s >= MIN_PAUSE_S else None
+        for group, group_report in pairs:
+            if group_report.notice is None:
+                self._apply_group_report(group, group_report, report.revision)
+            else:
+                self._queue_notices(group, group_report.notice, sent_s + report.waited_s, pause_end_s)
         if report.core_id != self._core_id:
             self._core_id = report.core_id
             self._repeat_confirmations()
@@ -304,20 +350,24 @@ class HeldDownloads:
         if self._groups or self._recalled or self._renewals:
             self._send_query(report.revision)
 
-    def _apply_group_report(self, group: _Group, report: GroupReport, confirmed_s: float) -> None:
-        if not report.has_ended:
+    def _apply_group_report(self, group: _Group, report: GroupReport, revision: Revision) -> None:
+        if report.has_ended:
+            group.has_ended, group.revision = True, revision
+            self._queue_holds(list(group.downloads))
+        elif not group.has_ended:  # Otherwise the core has deferred it, and its old revision hastens the next query.
+            group.revision = revision
             self._update_model(group, report.estimates_tag)
-        elif report.notice is None:
-            self._end_holds(group.downloads)
-        else:
-            self._renewal_deadline_s = time.monotonic() + RENEWAL_TIMEOUT_S
-            for download in list(group.downloads):
-                if download.is_renewed and download.start_s > confirmed_s:  # The notice may be older than the request.
-                    continue
-                self._cancel_ticket(download)
-                self._recalled[download.request.store_id] = download.request, group.ticket.audience
-                held_s = encode_message(max(0.0, confirmed_s - download.start_s))
-                self._writes.append((download, Response(200, report.notice + held_s)))
+
+    def _queue_notices(self, group: _Group, notice: bytes, confirmed_s: float, pause_end_s: float | None) -> None:
+        """The group keeps its old revision, because its remaining holds need the next report at once."""
+        self._renewal_deadline_s = time.monotonic() + RENEWAL_TIMEOUT_S
+        for download in list(group.downloads):
+            if download.is_renewed and download.start_s > confirmed_s:  # The notice may be older than the request.
+                continue
+            self._recalled[download.request.store_id] = download.request, group.ticket.audience
+            held_s = max(0.0, confirmed_s - download.start_s)
+            body = complete_notice(notice, held_s, None if pause_end_s is None else pause_end_s - download.start_s)
+            self._answer_download(download, Response(200, body))
 
     def _queue_heartbeats(self) -> None:
         """A heartbeat that would be late with the next report is sent with this one."""
@@ -325,12 +375,16 @@ class HeldDownloads:
         for download in list(self._heartbeat_timers.pop_due_downloads(now_s + MAX_REPORT_INTERVAL_S)):
             if (hold := download.request.hold) is not None:
                 self._heartbeat_timers.add_timer(now_s + hold.heartbeat_s, download)
-                self._writes.append((download, None))
+                self.batches.add_write(download, None)
 
     def _write_reply(self, download: _Download, response: Response | None) -> None:
+        """None stands for a heartbeat."""
         if response is not None:
             download.is_finished = True
             self.count -= 1
+            if response.status == HTTPStatus.OK:
+                self._returning_ids[0].add(download.request.store_id)
             download.stream.write_response(response)
+            del download.request, download.stream  # Its timers outlive it, and would free thousands of these at once.
         elif not download.is_finished:
             download.stream.write_heartbeat()

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.view import KnownSections
 
 TICKET_STATUS = 103
@@ -67,6 +68,14 @@ class HoldReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The stores whose settings have changed since the query's revision. None if that is unknown."""
     core_id: bytes = b""
     """Differs for each start of a core. Empty from release 0.4.0."""
+
+
+def complete_notice(notice: bytes, held_s: float, next_request_s: float | None) -> bytes:
+    """Return an encoded `ViewReply`, or with `next_request_s` a `HeldViewReply`."""
+    if next_request_s is None:
+        return notice + encode_message(held_s)
+    # The first byte of a short MessagePack array counts its elements.
+    return b"%c%s%s%s" % (notice[0] + 1, notice[1:], encode_message(held_s), encode_message(next_request_s))
 
 
 def remove_personal_fields(known: KnownSections) -> KnownSections:

@@ -31,6 +31,7 @@ from fedbandit.protocol.messages import (
     PREVIOUS_PATH_PREFIX,
     RESEND_PATH,
     UPLOAD_PATH,
+    VIEW_PATH,
 )
 from fedbandit.protocol.refusals import Refusal, RefusalCode, RefusedError
 from fedbandit.server.channel import Channel
@@ -173,10 +174,20 @@ class Ingress:
     def read_core_cpu_s(self) -> float:
         return self._core.read_core_cpu_s()
 
-    def get_held_count(self) -> int:
+    def get_open_hold_count(self) -> int:
         return self._core.get_held_count() + self._downloads.count
 
-    def handle_request(
+    def get_held_count(self) -> int:
+        """The connection of a store between two holds is idle too, and no reason to limit admission."""
+        return self.get_open_hold_count() + self._downloads.get_returning_count()
+
+    def handle_request(self, protocol: HTTPProtocol, scope: Scope, body: bytes | None) -> None:
+        if scope.path == VIEW_PATH and "prefer" not in scope.headers:  # Only a hold lacks that header.
+            self._downloads.batches.defer_call(functools.partial(self._route_request, protocol, scope, body))
+        else:
+            self._route_request(protocol, scope, body)
+
+    def _route_request(
         self, protocol: HTTPProtocol, scope: Scope, body: bytes | None, reader: BodyReader | None = None
     ) -> None:
         """`reader` has read the start of a chunked body, or all of it."""
@@ -275,7 +286,7 @@ class Ingress:
         except RefusedError as error:
             self._refuse_request(protocol, _encode_own_refusal(error.refusal, scope, self._parsers.get(scope.path)))
         else:
-            self.handle_request(protocol, scope, body, reader)
+            self._route_request(protocol, scope, body, reader)
 
     def _forward_unparsed(
         self, protocol: HTTPProtocol, scope: Scope, body: bytes | None, reader: BodyReader | None

@@ -11,6 +11,7 @@ Invariants:
 - The coordinator chooses when a held request ends, and could end it during a step whose length it wants to measure.
   That end is therefore dated by the previous snapshot on the grid, and the next request waits for the next one.
   If the padding covers that snapshot, it gets a step of its own, and the request waits for the one after it.
+  So does the next download if the reply asks for that.
 """
 
 import math
@@ -81,6 +82,8 @@ class Engine:
             if held_result:
                 self._is_slot_delayed = self.padding_end_s > self._next_persist_s
                 self.padding_end_s = max(self.padding_end_s, self._next_persist_s)
+                if (synchronizer := self.store.synchronizer).pause_end_s > self._next_persist_s:
+                    synchronizer.pause_end_s = self._find_snapshot_after_s(self._next_persist_s)
         self.reply_descriptor = self._exchanger.get_reply_descriptor()
         next_step_s = min(self._get_next_request_s(), self._next_persist_s, self._find_plan_step_s(now_s))
         if self._is_disconnection_due(now_s):

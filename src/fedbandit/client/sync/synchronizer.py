@@ -123,6 +123,8 @@ class Synchronizer:
         self.is_online = False
         """True if this process has accepted a view, and no request has failed since."""
         self.schedule = schedule
+        self.pause_end_s = -math.inf
+        """The last held reply has asked for no download before it. The caller must limit it to a snapshot."""
         self._next_upload_s = self._backoff_end_s = -math.inf
         self._download_deadline_s = math.inf
         """From then on, a download that is due goes before an upload, except directly after its grant."""
@@ -137,7 +139,7 @@ class Synchronizer:
 
     @property
     def next_view_request_s(self) -> float:
-        return max(self._backoff_end_s, self.schedule.next_request_s)
+        return max(self._backoff_end_s, self.pause_end_s, self.schedule.next_request_s)
 
     def list_spare_urls(self) -> list[str]:
         return self._failover.list_spare_urls()
@@ -157,7 +159,7 @@ class Synchronizer:
 
     def cancel_waits(self) -> None:
         self._failover.reset_backoff()
-        self._backoff_end_s = -math.inf
+        self._backoff_end_s = self.pause_end_s = -math.inf
         self.schedule.request_download()
 
     def build_request(self, now_s: float, *, can_upload: bool) -> Request:
@@ -194,8 +196,9 @@ class Synchronizer:
                 self._handle_refusal(request, _decode_refusal(status, body), now_s)
                 return
             if request.sealed is None:
-                reply = decode_message(body, messages.ViewReply)
+                reply = decode_message(body, messages.HeldViewReply)
                 if request.download_hold is not None:
+                    self.pause_end_s = request.sent_s + reply.next_request_s * self._timeline.clock.scale
                     held_s = min(reply.held_s * self._timeline.clock.scale, now_s - request.sent_s)
                 self._handle_view_reply(request, reply, len(body), held_s, now_s)
             elif request.path == messages.RESERVE_PATH:

@@ -84,7 +84,7 @@ async def run_worker(connection: socket.socket, settings: WorkerSettings) -> Non
 
     def measure_load() -> WorkerLoad:
         is_stalled = link.is_stalled or ingress.lacks_descriptors
-        return WorkerLoad(ingress.get_held_count(), ingress.take_refusal_counts(), is_stalled)
+        return WorkerLoad(ingress.get_open_hold_count(), ingress.take_refusal_counts(), is_stalled)
 
     async def report_load() -> None:
         while True:
