@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
+import ssl
 import typing
 
 import msgspec
 import pytest
+import uvloop
 
 from benchmarks.storm.packet_loss import drop_packets
+from fedbandit.admin.deployment import DeploymentOptions, create_deployment
 from fedbandit.server.channel import Channel
+from fedbandit.server.config import load_replica_config
 from fedbandit.server.core_link import Window
 from fedbandit.server.gateway import link as link_module
 from fedbandit.server.gateway.config import ReplicaAddress
@@ -246,3 +250,26 @@ def test_timeouts_return_to_their_minimum_after_one_stable_period(monkeypatch):
         monkeypatch.setattr(link_module, name, 10_000)
     monkeypatch.setattr(link_module, "STABLE_LINK_S", 0.1)
     run_with_link(check_factor)
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+def test_interval_is_counted_in_every_iteration_while_a_tls_link_closes(tmp_path, run):
+    async def close_link():
+        loop, replica = asyncio.get_running_loop(), FakeReplica()
+        server = await loop.create_server(replica.accept_link, "127.0.0.1", 0, ssl=config.listener.create_tls_context())
+        address = ReplicaAddress(*server.sockets[0].getsockname())
+        connection, context = link_module._Connection(address, print), ssl.create_default_context(cafile=config.ca_path)
+        await loop.create_connection(lambda: connection, address.host, address.port, ssl=context)
+        connection.send((0, Hello(1, "token", "1", 0)))
+        await connection.has_answered.wait()
+        replica.channel.close()
+        while not connection.closed.is_set():
+            connection.count_interval()
+            await asyncio.sleep(0)
+        server.close()
+        connection.count_interval()
+        assert not connection.is_unreachable.is_set()
+
+    deployment = create_deployment(tmp_path / "chain", DeploymentOptions(replica_count=1), {})
+    config = load_replica_config(deployment.replica_config_paths[0])
+    run(close_link())

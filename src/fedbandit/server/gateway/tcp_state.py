@@ -8,9 +8,12 @@ _TCP_INFO = struct.Struct("=24xI24xII")
 """`tcpi_unacked`, `tcpi_last_data_recv` and `tcpi_last_ack_recv` of Linux's `struct tcp_info`."""
 
 
-def read_unacknowledged_s(connection: socket.socket) -> float:
-    """Return the time since the peer's last packet if sent data awaits its acknowledgement, and otherwise 0."""
-    if sys.platform != "linux":
+def read_unacknowledged_s(connection: socket.socket | None) -> float:
+    """Return the time since the peer's last packet if sent data awaits its acknowledgement, and otherwise 0.
+
+    A TLS transport's socket is None one event loop iteration before its protocol learns of the loss.
+    """
+    if sys.platform != "linux" or connection is None:
         return 0.0
     try:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
