@@ -33,10 +33,10 @@ def test_polling_pays_for_a_connection_every_ten_minutes():
 
 
 @pytest.mark.slow
-def test_flyer_benchmark_times_both_recalls_of_a_pair(tmp_path, pytestconfig):
+def test_flyer_benchmark_times_each_kind_of_recall(tmp_path, pytestconfig):
     options = ["--stores", "100", "--segments", "4", "--cores", "1", "--recalls", "0", "--no-kill"]
     command = [sys.executable, "-m", "benchmarks.propagation.flyer", *options, "--json", tmp_path / "out.json"]
     subprocess.run(command, check=True, cwd=pytestconfig.rootpath)
-    first, second = json.loads((tmp_path / "out.json").read_text())["figures"]
-    assert "recall" in first and "second" in second
-    assert all(each["first_half_90_99_all_s"][0] is not None and each["gap_s"] > 0 for each in (first, second))
+    figures = json.loads((tmp_path / "out.json").read_text())["figures"]
+    assert [next(iter(each)) for each in figures] == ["recall", "second", "recall", "in_model"]
+    assert all(each["first_half_90_99_all_s"][0] is not None for each in figures)
