@@ -55,8 +55,9 @@ _CONTROL_TYPE = np.dtype(
 
 
 def create_controls(path: Path, slot_count: int) -> np.ndarray:
-    """After a power loss, the plan counts continue, so that no plan ID repeats."""
-    plan_counts = np.fromfile(path, _CONTROL_TYPE)["plan_count"] if path.exists() else 0
+    """The plan counts of an existing file continue, so that no plan ID repeats. A release's file has fewer fields."""
+    field_index = _CONTROL_TYPE.names.index("plan_count")
+    plan_counts = np.fromfile(path, "i8").reshape(slot_count, -1)[:, field_index] if path.exists() else 0
     controls = np.memmap(path, _CONTROL_TYPE, "w+", shape=slot_count)
     controls["plan_count"] = plan_counts
     return controls
