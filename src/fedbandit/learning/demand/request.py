@@ -28,6 +28,9 @@ from fedbandit.protocol.limits import DEFAULT_UPLOAD_INTERVAL_S, MIN_PERIOD_LIMI
 
 LAUNCH_DOWNLOAD_INTERVAL_S = 60.0
 """Before any evidence the model does not change, and stores that hold their download get the first one that does."""
+LAUNCH_INTERVAL_PER_DISTANCE = 4.0
+"""That interval grows with the distance from an offer's start. It would otherwise empty the token buckets of downloads
+and of publications before the launch needs them (journal/design/launch-waits.md)."""
 MIN_TRUSTED_ROWS = 1.5
 SERVED_LIFT_Z_SCORE = 2.0
 """Of the log lift at which a private decision shows an offer. It counts as far as reports arrive within a day."""
@@ -111,7 +114,9 @@ def plan_request(fit: Fit, chain: ChainDescription, noise_variance_factor: float
         probes = panels.apply_min_delays(probes, runs, supply, chain_weight)
         survey = replace(probes, panel_probability=0.0, final_probability=0.0, slot_exponent=MAX_SLOT_EXPONENT)
         history = DemandHistory()
-        download_interval_s = download_interval_s if fit.refit_row_count else LAUNCH_DOWNLOAD_INTERVAL_S
+        if not fit.refit_row_count:
+            interval_s = LAUNCH_INTERVAL_PER_DISTANCE * np.abs(now_s - offers.prior.start_s).min()
+            download_interval_s = float(np.clip(interval_s, LAUNCH_DOWNLOAD_INTERVAL_S, MAX_DOWNLOAD_INTERVAL_S))
     supplied = (deficit + pending) * fit.paths.offer_variance * min(1.0, chain.store_count / constants.LARGE_CHAIN_SIZE)
     # If even the chain's evidence takes a day, one store cannot learn a mean before it.
     resolved_share = np.maximum(supplied / (1 + supplied), weight * min(runs.cycle_s / DAY_S, 1.0))
