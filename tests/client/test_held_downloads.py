@@ -169,25 +169,6 @@ def test_acknowledgement_without_a_new_section_does_not_restart_the_min_download
     assert not is_bread_active(store)
 
 
-@pytest.mark.parametrize(("interval_s", "is_holding"), [(60.0, True), (INTERVAL_S, False)], ids=["launch", "idle"])
-def test_expired_hold_restarts_the_min_download_interval_only_in_an_idle_store(
-    tmp_path, monkeypatch, interval_s, is_holding
-):
-    monkeypatch.setattr(RarePlanner, "draw_download_delay_s", lambda self, now_s: interval_s)
-    store = create_store(tmp_path, min_download_interval_s=20)
-    store.run_for(interval_s)
-    assert store.status.view_age_s < 10
-    pause_bread(store)
-    store.run_for(1)
-    assert is_bread_active(store) != is_holding
-    if is_holding:
-        pause_bread(store, False)
-        store.run_for(18)
-        assert not is_bread_active(store)
-        store.run_for(4)
-        assert is_bread_active(store)
-
-
 def test_full_replica_is_polled(store):
     store.link.is_full = True
     store.run_for(HOUR_S)

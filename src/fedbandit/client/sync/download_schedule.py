@@ -1,8 +1,7 @@
 """When a store downloads a view, and for how long a replica may hold that request. Times are elapsed times.
 
 Invariant: a store that holds gets a view when its download is due at the latest, and never within `min_interval_s`
-of the last. A view without a new section does not restart that interval if it came with an acknowledgement, or if it
-ended a hold while the store expects an update.
+of the last. An acknowledgement without a new section is no download, so it does not restart that interval.
 
 Only a heartbeat shows that a replica and the link work. Normally it is one byte within a long hold. Behind a proxy that
 buffers those, a long wait consists of several short holds. A reply that ends one of those without a new section is a
@@ -47,8 +46,7 @@ class DownloadSchedule:
         self._hold_limit_real_s = MAX_HOLD_LIMIT_REAL_S
         """Follows the idle timeout of a proxy or a NAT gateway."""
         self._remaining_short_count = 0
-        self._was_hold_lost = self._is_download_requested = self._is_continuing = False
-        self._is_bare_acknowledgement = self._is_expired_hold = False
+        self._was_hold_lost = self._is_download_requested = self._is_continuing = self._is_bare_acknowledgement = False
 
     @property
     def next_request_s(self) -> float:
@@ -59,10 +57,9 @@ class DownloadSchedule:
     def schedule_download(self, since_s: float, interval_s: float, *, is_model_early: bool) -> None:
         """The view of `since_s` must be replaced within `interval_s`. With `is_model_early`, a new model can do so."""
         self._due_s = since_s + max(interval_s, self._min_interval_s)
-        if not (self._is_bare_acknowledgement or (self._is_expired_hold and interval_s < LAUNCH_INTERVAL_S)):
+        if not self._is_bare_acknowledgement:
             self._min_interval_end_s = since_s + self._min_interval_s
-        self._hold_start_s = max(since_s, self._min_interval_end_s)
-        self._is_bare_acknowledgement = self._is_expired_hold = False
+        self._hold_start_s, self._is_bare_acknowledgement = max(since_s, self._min_interval_end_s), False
         if not self._can_hold or self._clock.to_real_s(self._due_s - self._hold_start_s) < MIN_HOLD_REAL_S:
             self._hold_start_s = math.inf
         self._estimates_due_s = self._bucket_full_s - DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
@@ -104,7 +101,7 @@ class DownloadSchedule:
 
     def record_view(self, byte_count: int, now_s: float, *, is_unchanged: bool = False) -> None:
         """`byte_count` is 0 for the view of an acknowledgement."""
-        self._is_bare_acknowledgement, self._is_expired_hold = is_unchanged and not byte_count, False
+        self._is_bare_acknowledgement = is_unchanged and not byte_count
         cost_s = (byte_count + EXCHANGE_OVERHEAD_BYTES) / DOWNLOAD_BYTES_PER_S
         empty_s = now_s + DOWNLOAD_BURST_BYTES / DOWNLOAD_BYTES_PER_S
         self._bucket_full_s = min(max(self._bucket_full_s, now_s), empty_s) + cost_s
@@ -135,7 +132,7 @@ class DownloadSchedule:
         self._hold_limit_real_s = min(MAX_HOLD_LIMIT_REAL_S, self._hold_limit_real_s * HOLD_LIMIT_GROWTH)
         if self._remaining_short_count and self._hold_limit_real_s == MAX_HOLD_LIMIT_REAL_S:
             self._remaining_short_count -= 1
-        self._was_hold_lost, self._is_expired_hold = False, True
+        self._was_hold_lost = False
 
     def record_heartbeat(self) -> None:
         self._was_hold_lost = False
