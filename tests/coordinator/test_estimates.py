@@ -13,6 +13,7 @@ from fedbandit.coordinator.admin.store_reports import MAX_ESTIMATOR_LAG_S, build
 from fedbandit.coordinator.estimates.estimation_job import JobBuilder
 from fedbandit.coordinator.estimates.estimator_process import JobRunner
 from fedbandit.coordinator.estimates.publication_policy import PUBLICATION_BURST
+from fedbandit.coordinator.estimates.publisher import BACKLOG_INTERVAL_MS, is_estimation_due
 from fedbandit.coordinator.operator_changes.changes import (
     Enrolment,
     RetireOffers,
@@ -67,6 +68,22 @@ def estimate_tea(coordinator):
 
 def test_stores_that_never_connected_do_not_dilute_a_pilot():
     assert estimate_tea(create_pilot(4000)).rate == pytest.approx(0.3, rel=0.25)
+
+
+def test_first_model_with_evidence_precedes_the_recorded_results_by_one_job():
+    coordinator, builder, runner = create_pilot(), JobBuilder(False), JobRunner()
+    state = coordinator.state
+    rows = bytes(state.evidence)
+    state.evidence.clear()
+    coordinator.apply(runner.run_job(builder.build_job(state)).command)
+    state.evidence.extend(rows)
+    coordinator.apply(Tick("replica", 1, state.time_ms + 600_000))
+    coordinator.apply(first := runner.run_job(builder.build_job(state)).command)
+    assert first.segments and not first.results.periods
+    coordinator.apply(Tick("replica", 1, state.time_ms + BACKLOG_INTERVAL_MS))
+    assert is_estimation_due(state)
+    coordinator.apply(second := runner.run_job(builder.build_job(state)).command)
+    assert second.results.periods[0].estimates and not state.results.has_backlog
 
 
 def test_row_of_a_store_that_the_state_lacks_is_ignored():

@@ -30,6 +30,8 @@ from fedbandit.protocol.host_tuning import lower_priority
 from fedbandit.server.channel import Channel
 
 NICENESS = 10
+URGENT_GROWTH_FACTOR = 2
+"""A model whose rows have grown so much since the last job does not wait for the fit of the recorded results."""
 
 
 class JobRunner:
@@ -44,14 +46,15 @@ class JobRunner:
         self._retired_offers = RetiredOffers()
         self._expected_revision = self._change_count = -1
         self._expected_basis = EstimationBasis()
+        self._row_count = 0
 
     def run_job(self, job: EstimationJob) -> EstimationResult:
         start_s = time.process_time()
         rows = self._evidence.apply_update(job.evidence)
         if (names := [segment.name for segment in job.segments]) != self._segment_names:
             self._segment_names, self._fit = names, None
-        has_changed_rows = job.basis.change_count != self._change_count or job.evidence.offset == 0
-        if has_changed_rows and self._fit is not None:
+        has_change = job.basis.change_count != self._change_count
+        if (has_change or job.evidence.offset == 0) and self._fit is not None:
             self._fit = replace(self._fit, prepared=None)  # Those rows depend on the stores' segments and exclusions.
         self._change_count = job.basis.change_count
         new_keys = np.fromiter(map(compute_store_key, job.new_store_ids), np.uint64)
@@ -87,8 +90,12 @@ class JobRunner:
             decode_model(segment.estimates)  # A model that stores would reject fails the job, and the last one stays.
         self._expected_revision, self._expected_basis = job.previous_revision + (segments is not None), job.basis
         latest = summarize_estimate(estimate, chain) if estimate and segments else None
+        is_urgent = bool(segments) and not has_change and len(table) > URGENT_GROWTH_FACTOR * self._row_count
+        self._row_count = len(table)
         stored_rows = self._evidence.get_stored_rows(job.evidence)
-        results = self._recorder.build_update(job.results, job.catalogue, stored_rows, chain, latest)
+        results = self._recorder.build_update(
+            job.results, job.catalogue, stored_rows, chain, latest, is_urgent=is_urgent
+        )
         command = PublishEstimates(
             job.previous_revision, job.basis, segments, bucket_full_s=self._publication.bucket_full_s, results=results
         )

@@ -65,8 +65,13 @@ class ResultRecorder:
         rows: StoredRows,
         chain: ChainDescription,
         latest: RateSummary | None,
+        *,
+        is_urgent: bool = False,
     ) -> ResultsUpdate:
-        """`chain` also has the offers that `catalogue` has retired. `latest` summarizes a published model."""
+        """`chain` also has the offers that `catalogue` has retired. `latest` summarizes a published model.
+
+        With `is_urgent`, the periods are left to the next job.
+        """
         known = self._periods | {each.start_ms: each for each in job.changed_periods}
         self._periods = {start_ms: known[start_ms] for start_ms in job.open_starts_ms}
         self._offer_numbers = self._offer_numbers if job.offer_numbers is None else job.offer_numbers
@@ -78,6 +83,8 @@ class ResultRecorder:
         if job.released is not None:
             migrated = migrate_results(job, catalogue, self._offer_numbers, rows)
             return msgspec.structs.replace(update, migrated=migrated, has_backlog=True)
+        if is_urgent:
+            return msgspec.structs.replace(update, has_backlog=True)
         results = Results(job.until_ms, tuple(self._periods.values()))
         shares, format_version = chain.served_shares, job.log_format_version
         periods = extend_results(results, catalogue, job.store_counts, job.time_ms, shares, format_version).periods
