@@ -136,6 +136,60 @@ def test_power_off_at_another_time_each_day_costs_no_print():
     assert count_week_prints(7, 2, closing_hours) == count_week_prints(7, 2, closing_hours, is_closed=True)
 
 
+def list_withheld_days(sessions):
+    """Return the days on which a small quota has no lease at 12:30. A session is (first hour, last hour, is_closed)."""
+    catalogue, saved, days = Catalogue((replace(CAPPED, start_s=0.0, end_s=30 * DAY_S),)), Records(), []
+    for first_hour, last_hour, is_closed in sessions:
+        times_s = range(int(first_hour * HOUR_S), int(last_hour * HOUR_S) + 1, 600)
+        balances = load_balances(saved, catalogue, Step(0, times_s[0], times_s[0]))
+        balances.ensure_holder_id()
+        balances.accept_view(catalogue, QuotaGrant(QuotaCursor(1, 1), [0], [3_000], [0], [100]), 1, times_s[0])
+        for index, time_s in enumerate(times_s):
+            run_step(balances, saved, Step(8 * index, time_s, time_s))
+            if time_s % DAY_S == 12.5 * HOUR_S and not balances.has_private_print("apple"):
+                days.append(int(time_s // DAY_S))
+            while 6 * HOUR_S <= time_s % DAY_S < 8 * HOUR_S and balances.use_private_print("apple"):
+                pass  # Without prints, the quota would have a surplus and keep its lease.
+        if is_closed:
+            balances.prepare_leases(saved, times_s[-1], is_closing=True)
+    return days
+
+
+def build_sessions(night, outage_days, outage_hours=4.5):
+    """The store is open from 06:00 to 22:00 for 8 days, or always. Each outage begins at 12:30."""
+    stops = [(24 * day + 12.5, 24 * day + 12.5 + outage_hours, False) for day in outage_days]
+    if night != "open":
+        stops += [(24 * day + 22, 24 * day + 30, night == "close") for day in range(7)]
+    sessions, first_hour = [], 6
+    for last_hour, next_hour, is_closed in sorted(stops):
+        if last_hour > first_hour:
+            sessions.append((first_hour, last_hour, is_closed))
+        first_hour = max(first_hour, next_hour)
+    return [*sessions, (first_hour, 24 * 7 + 22, True)]
+
+
+@pytest.mark.parametrize("outage_hours", [4.5, 17.5])
+@pytest.mark.parametrize("night", ["close", "power_off", "open"])
+@pytest.mark.parametrize("outage_day", [1, 3])
+def test_single_outage_withholds_no_offer(night, outage_day, outage_hours):
+    assert list_withheld_days(build_sessions(night, [outage_day], outage_hours)) == []
+
+
+@pytest.mark.parametrize("night", ["close", "power_off"])
+def test_outage_on_the_first_day_withholds_no_offer_after_a_night(night):
+    assert list_withheld_days(build_sessions(night, [0])) == []
+
+
+@pytest.mark.parametrize(("outage_days", "expected_days"), [([0], [1]), ([2, 3], [4])])
+def test_closing_time_ends_when_the_store_stays_open(outage_days, expected_days):
+    assert list_withheld_days(build_sessions("open", outage_days)) == expected_days
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the store has observed no other end of a day")
+def test_outage_until_the_second_morning_withholds_no_offer():
+    assert list_withheld_days(build_sessions("close", [0], 17.5)) == []
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a store knows only the offer's number in the old epoch")
 def test_grant_of_a_retired_offer_is_kept_through_a_restore(tmp_path):
     chain = Chain(tmp_path, replace(CAPPED, is_paused=True))

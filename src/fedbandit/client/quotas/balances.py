@@ -251,6 +251,10 @@ class QuotaBalances(QuotaTable):
         max_sizes = np.maximum((MAX_LEASE_SHARE * quotas).astype(np.int64), 1) * is_active
         if is_closing:
             rows["durable_shared_limit"] = rows["step_shared_count"]
+        if not is_active.any():
+            self._power_offs = self._power_offs._replace(is_observing=False)
+        elif checkout_count:
+            self._power_offs = self._power_offs.record_checkout(campaign_s, step.clock_scale)
         closing_s = self._power_offs.find_next_closing_s(campaign_s, step.clock_scale)
         self.may_unblock_many |= self._is_closing_period != (closing_s <= campaign_s)
         self._is_closing_period = closing_s <= campaign_s
@@ -263,8 +267,6 @@ class QuotaBalances(QuotaTable):
         due_counts = self._count_due_prints(is_active, step)
         left_counts = np.minimum(quotas - rows["reserve"] - private_counts, due_counts)
         left_counts *= ~is_suspended | self._find_surplus_quotas(quotas, due_counts)
-        if checkout_count or not is_active.any():
-            self._power_offs = self._power_offs._replace(last_checkout_s=campaign_s if is_active.any() else None)
         pending["private_limit"] = private_counts + np.clip(left_counts, 0, sizes)
         pending["shared_limit"] = shared_limits
         self._set_private_limits(np.minimum(rows["private_limit"], pending["private_limit"]))
