@@ -18,10 +18,14 @@ import msgspec
 from fedbandit.admin.migrations import CHANGES_SCHEMA, TOKENS_SCHEMA, Schema, migrate_schema
 from fedbandit.coordinator.audit.trail import MAX_ENTRY_COUNT, AuditEntry
 from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReceipt
+from fedbandit.coordinator.operator_changes.recalls import filter_recall
 from fedbandit.coordinator.restore.change_record import ChangeRecord
+from fedbandit.coordinator.restore.deferred_recalls import list_completed_ids
 from fedbandit.coordinator.restore.forks import includes_history, list_missing_entries
+from fedbandit.coordinator.restore.late_settings import list_writes
 from fedbandit.coordinator.restore.settings import Settings
 from fedbandit.coordinator.restore.settings_file import decode_settings
+from fedbandit.protocol.catalogue import Catalogue
 from fedbandit.protocol.codec import encode_message
 from fedbandit.protocol.errors import ConfigurationError
 from fedbandit.protocol.files import has_file
@@ -138,6 +142,28 @@ def _remove_change(connection: sqlite3.Connection, command_id: str) -> None:
         connection.execute(f"DELETE FROM {table} WHERE command_id = ?", [command_id])
 
 
+def _trim_deferred_recalls(connection: sqlite3.Connection, command_id: str) -> None:
+    """A change of another type, such as a routine import, replaces no recall."""
+    query = """SELECT deferred.command_id, deferred.change, later.change
+        FROM deferrals CROSS JOIN changes AS deferred USING (command_id) CROSS JOIN changes AS later
+        WHERE later.command_id = ?"""
+    for deferred_id, *encoded in connection.execute(query, [command_id]).fetchall():
+        recall, later = (msgspec.json.decode(each, type=Change) for each in encoded)
+        if type(later) is not type(recall):
+            continue
+        if (remainder := _omit_written_ids(recall, later)) is None:
+            _remove_change(connection, deferred_id)
+        elif remainder != recall:
+            statement = "UPDATE changes SET change = ? WHERE command_id = ?"
+            connection.execute(statement, [msgspec.json.encode(remainder), deferred_id])
+            _write_checksum(connection, deferred_id)
+
+
+def _omit_written_ids(recall: Change, later: Change) -> Change | None:
+    fields = {(group, key) for group, keys in list_writes(later, Catalogue()) for key in keys}
+    return filter_recall(recall, lambda group, key: (group, key) not in fields)
+
+
 class ChangeRecords(_RecordFile):
     """Holds hashes of tokens, never tokens, so it may be copied to a replica's host."""
 
@@ -163,13 +189,10 @@ class ChangeRecords(_RecordFile):
             _write_checksum(connection, command_id)
 
     def confirm_change(self, command_id: str, receipt: ChangeReceipt | None) -> None:
-        """It replaces the deferred records of the same change."""
-        query = """SELECT command_id FROM deferrals CROSS JOIN changes USING (command_id)
-            WHERE change = (SELECT change FROM changes WHERE command_id = ?)"""
+        """It replaces the parts of the deferred recalls that set the same fields."""
         with self._open_transaction() as connection:
             _confirm_change(connection, command_id, receipt)
-            for (deferred_id,) in connection.execute(query, [command_id]).fetchall():
-                _remove_change(connection, deferred_id)
+            _trim_deferred_recalls(connection, command_id)
 
     def remove_change(self, command_id: str) -> None:
         with self._open_transaction() as connection:
@@ -246,6 +269,10 @@ class ChangeRecords(_RecordFile):
             for (command_id,) in connection.execute("SELECT command_id FROM changes WHERE NOT is_confirmed").fetchall():
                 if command_id in settings.change_receipts:
                     _confirm_change(connection, command_id, settings.change_receipts[command_id])
+            query = "SELECT command_id FROM deferrals CROSS JOIN changes USING (command_id) WHERE epoch < ?"
+            if deferred_ids := {each for (each,) in connection.execute(query, [settings.version.epoch])}:
+                for command_id in deferred_ids & list_completed_ids(settings.audit_trail):
+                    _remove_change(connection, command_id)
 
     def list_settings(self, cluster_id: str | None, warnings: list[str] | None = None) -> list[Settings]:
         """Omit the copies that fail their checksums, and describe them in `warnings`."""

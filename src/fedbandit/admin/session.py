@@ -12,11 +12,11 @@ from msgspec.structs import replace
 
 from fedbandit.admin.change_parts import split_change
 from fedbandit.admin.client import AdminClient
-from fedbandit.admin.deferred_recalls import defer_recall, is_refused_by_rollback
+from fedbandit.admin.deferred_recalls import defer_recall, handle_refused_recall
 from fedbandit.admin.enrolment import ADMIN_FILE_NAME, STORES_DIRECTORY_NAME, AdminConfig
 from fedbandit.admin.operator_records import CHANGES_FILE_NAME, TOKENS_FILE_NAME, ChangeRecords, TokenRecords
 from fedbandit.coordinator.admin.schema import ChainStatus
-from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary
+from fedbandit.coordinator.operator_changes.changes import Change, ChangePosition, ChangeReply, ChangeSummary, is_recall
 from fedbandit.coordinator.restore.settings import SETTINGS_PATH
 from fedbandit.protocol.codec import load_toml
 from fedbandit.protocol.errors import ConfigurationError, FedbanditError, InputError
@@ -72,8 +72,9 @@ class AdminSession:
         try:
             return self._run_attempts(lambda: (self.client.get_position(), change))
         except RefusedError as error:
-            if self.is_recording and is_refused_by_rollback(self.client, self.changes, change, error.refusal):
-                defer_recall(self.changes, change, self.client.config.user)
+            if is_recall(change):
+                records = self.changes if self.is_recording else None
+                handle_refused_recall(self.client, records, change, error.refusal, self.apply_change)
             raise
 
     def run_transaction(self, plan_change: Callable[[ChainStatus], Change | None]) -> ChangeSummary:
@@ -122,7 +123,7 @@ class AdminSession:
         if not self.is_recording:
             reply = self.client.submit_command(command_id, change, base_position, is_retry, self.is_confirmed)
             if reply.is_deferred:
-                defer_recall(None, change, self.client.config.user)
+                defer_recall(self.client, None, change, command_id, base_position)
             if not reply.is_mirrored:
                 logger.warning("the change is in effect, but a restore can lose it: most settings.backup lack it")
             return reply
@@ -135,7 +136,7 @@ class AdminSession:
             raise
         if reply.is_deferred:
             self.changes.remove_change(command_id)
-            defer_recall(self.changes, change, self.client.config.user)
+            defer_recall(self.client, self.changes, change, command_id, base_position)
         self.changes.confirm_change(command_id, reply.receipt)
         if not reply.is_mirrored:
             logger.warning(

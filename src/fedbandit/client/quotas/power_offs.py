@@ -49,7 +49,9 @@ class PowerOffHistory(NamedTuple):
         if time_s - self.last_checkout_s >= RETENTION_S:
             return type(self)((), time_s, is_observing=True, first_day_end_s=time_s + DAY_S)
         margin_s = _compute_margin_s(clock_scale)
-        times_s = tuple(each for each in self.power_off_times_s if not margin_s < (time_s - each) % DAY_S < MIN_DOWNTIME_S)
+        times_s = tuple(
+            each for each in self.power_off_times_s if not margin_s < (time_s - each) % DAY_S < MIN_DOWNTIME_S
+        )
         return self._replace(power_off_times_s=times_s, last_checkout_s=time_s, is_observing=True)
 
     def find_next_closing_s(self, time_s: float, clock_scale: float) -> float:
@@ -59,7 +61,8 @@ class PowerOffHistory(NamedTuple):
         phases_s = (
             each - margin_s
             for each in times_s
-            if each < self.first_day_end_s or sum(abs(math.remainder(each - other, DAY_S)) <= margin_s for other in times_s) > 1
+            if each < self.first_day_end_s
+            or sum(abs(math.remainder(each - other, DAY_S)) <= margin_s for other in times_s) > 1
         )
         starts_s = (time_s - (time_s - phase_s) % DAY_S for phase_s in phases_s)
         return min((each if time_s < each + 2 * margin_s else each + DAY_S for each in starts_s), default=math.inf)

@@ -26,6 +26,8 @@ REDACTED = "(secret)"
 UNLISTED_KIND = "unlisted"
 """From cluster version 6, a last line of this kind has the `ids` that the change has written and no difference lists:
 the stores beyond the limit, and the named offers that already had the value. Only a merge of two histories reads it."""
+DEFERRED_KIND = "deferred_recall"
+"""From cluster version 6, a first line of this kind has a whole recall that was logged during a known rollback."""
 
 _SCALAR_TYPES = (str, int, float, type(None))
 _SECRET_WORDS = ("token", "secret", "password", "private")
@@ -60,19 +62,25 @@ _Pair = tuple[str, str, Any, Any]
 """The kind, the ID, the old value and the new one. None stands for an absent one."""
 
 
-def build_entry(state: CoordinatorState, change: Change, plan: Any, origin: Origin) -> AuditEntry:
+def build_entry(
+    state: CoordinatorState, change: Change, plan: Any, origin: Origin, *, is_deferred: bool = False
+) -> AuditEntry:
     """Call it before `plan` is written."""
     pairs = [pair for pair in _list_pairs(state, plan) if pair[2] != pair[3]]
     accounts = [each for each in plan.accounts if state.accounts.get(each.store_id) != each]
     listed = accounts[:MAX_LISTED_STORE_COUNT]
     pairs += (("store", each.store_id, state.accounts.get(each.store_id), each) for each in listed)
     differences: Iterable[Difference] = itertools.starmap(_compare_values, pairs)
+    action = str(change.__struct_config__.tag)
+    if is_deferred:
+        recall = Difference(DEFERRED_KIND, "", None, msgspec.to_builtins(change))
+        return encode_entry(origin, state.time_ms, action, itertools.chain([recall], differences), len(pairs) + 1)
     if not pairs:
         differences = [Difference("request", "", None, _convert_value(change, MAX_REQUEST_ITEM_COUNT))]
     count = max(1, len(pairs) + len(accounts) - len(listed))
     if state.log_format_version >= 6:
         differences = itertools.chain(differences, _describe_unlisted(change, pairs, accounts[len(listed) :]))
-    return encode_entry(origin, state.time_ms, str(change.__struct_config__.tag), differences, count)
+    return encode_entry(origin, state.time_ms, action, differences, count)
 
 
 def _describe_unlisted(change: Change, pairs: list[_Pair], accounts: list[Any]) -> Iterator[Difference]:
@@ -92,6 +100,13 @@ def split_lines(entry: AuditEntry) -> tuple[list[bytes], bytes | None]:
     lines = (entry.head + entry.overflow).splitlines()
     has_unlisted = lines and lines[-1].startswith(b'{"kind":"%b"' % UNLISTED_KIND.encode())
     return (lines[:-1], lines[-1]) if has_unlisted else (lines, None)
+
+
+def find_deferred_recall(entry: AuditEntry) -> Change | None:
+    if not (entry.head or entry.overflow).startswith(b'{"kind":"%b"' % DEFERRED_KIND.encode()):
+        return None
+    recall: Change = msgspec.convert(decode_difference(split_lines(entry)[0][0]).new, Change)
+    return recall
 
 
 def encode_entry(

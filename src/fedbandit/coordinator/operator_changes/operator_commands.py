@@ -24,8 +24,10 @@ from fedbandit.coordinator.operator_changes.changes import (
     compute_change_digest,
 )
 from fedbandit.coordinator.operator_changes.confirmations import clear_segment_confirmations, clear_store_confirmations
+from fedbandit.coordinator.operator_changes.recalls import filter_recall, is_offer_recall
 from fedbandit.coordinator.restore.late_settings import record_writes
 from fedbandit.coordinator.results.inputs import get_current_results
+from fedbandit.coordinator.serving.witnesses import describe_rollback
 from fedbandit.coordinator.state.accounts import Account, AccountRecovery, Budget
 from fedbandit.coordinator.state.commands import ApplyChange
 from fedbandit.coordinator.state.coordinator_state import CoordinatorState
@@ -116,7 +118,8 @@ def apply_change(
     """Only the changes that build a new chain's first state have no `origin`, and are not in the audit trail."""
     plan = plan_change(state, change, keeps_period_start)
     if origin is not None and state.log_format_version >= 5:
-        state.audit_trail = add_entry(state.audit_trail, build_entry(state, change, plan, origin))
+        entry = build_entry(state, change, plan, origin, is_deferred=_is_deferred(state, change))
+        state.audit_trail = add_entry(state.audit_trail, entry)
     write_plan(state, plan)
     state.change_count += 1
     if plan.users is not None:
@@ -213,9 +216,19 @@ def _record_history(state: CoordinatorState, previous: Account | None, account: 
     return account.add_past_segments([previous.segment] if has_grant else ())
 
 
+def _is_deferred(state: CoordinatorState, change: Change) -> bool:
+    """The next epoch applies such a recall from the audit trail, so it may name IDs that only the lost history has."""
+    return state.log_format_version >= 6 and changes.is_recall(change) and describe_rollback(state) is not None
+
+
 def plan_change(state: CoordinatorState, change: Change, keeps_period_start: bool = True) -> Plan:
     """Return what `change` would write, or raise `InputError`."""
     listed = {offer.offer_id: offer for offer in state.catalogue.offers}
+    if _is_deferred(state, change):
+        known_ids = listed if is_offer_recall(change) else state.accounts
+        if (known_recall := filter_recall(change, lambda _, key: key in known_ids)) is None:
+            return Plan(ChangeSummary())
+        change = known_recall
     match change:
         case changes.UpsertStores():
             return _plan_enrolments(state, change, keeps_period_start)

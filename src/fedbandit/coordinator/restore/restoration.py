@@ -20,7 +20,11 @@ from fedbandit.coordinator.operator_changes import changes
 from fedbandit.coordinator.operator_changes.changes import ChangeReceipt, ConfirmNewStores, SetAdminToken
 from fedbandit.coordinator.operator_changes.operator_commands import Plan, apply_change, record_outcome, write_plan
 from fedbandit.coordinator.restore.change_record import ChangeRecord
-from fedbandit.coordinator.restore.deferred_recalls import convert_overridden_recalls
+from fedbandit.coordinator.restore.deferred_recalls import (
+    convert_logged_recalls,
+    convert_overridden_recalls,
+    list_completed_ids,
+)
 from fedbandit.coordinator.restore.epochs import capture_settings, merge_settings
 from fedbandit.coordinator.restore.forks import (
     RecordedChanges,
@@ -84,6 +88,7 @@ def restore_state(
     known_epoch = max(state.version.epoch, sources.known_epoch, *epochs)
     if unix_time_s < known_epoch - MAX_EPOCH_STEP:  # The clock cannot tell two restores from the same sources apart.
         known_epoch += secrets.randbelow(MAX_EPOCH_STEP)
+    deferred_records = _select_deferred_records(state, sources)
     recovery = start_epoch(state, unix_time_s=max(unix_time_s, known_epoch + 1))
     trails = [state.audit_trail, *(each.audit_trail for each in sources.settings)]
     corrections = _repeat_time_correction(state, sources)
@@ -115,7 +120,11 @@ def restore_state(
     _merge_forks(state, recovery, forked_copies, forked_records, recorded, report)
     merged_ids = {entry.command_id for entry in state.audit_trail} - unmerged_ids
     overridden = _list_newly_overridden(state.audit_trail, trails, merged_ids)
-    recalls = [*convert_overridden_recalls(overridden, state.audit_trail), *sources.records]
+    recalls = [
+        *convert_overridden_recalls(overridden, state.audit_trail),
+        *deferred_records,
+        *convert_logged_recalls(state.audit_trail),
+    ]
     _apply_deferred(state, recovery, recalls, report)
     report.overridden = _list_newly_overridden(state.audit_trail, trails, merged_ids) if report.deferred else overridden
     if admin_token_hash is not None:
@@ -138,6 +147,16 @@ def _list_newly_overridden(
     return [entry for entry in overridden if entry.command_id not in known_ids]
 
 
+def _select_deferred_records(state: CoordinatorState, sources: RestoreSources) -> list[ChangeRecord]:
+    """Omit those that an epoch has completed, although it started without their records."""
+    records = [record for record in sources.records if record.is_deferred]
+    histories: list[CoordinatorState | Settings] = [state, *sources.settings]
+    for history in histories if records else ():
+        epoch, completed_ids = history.version.epoch, list_completed_ids(history.audit_trail)
+        records = [each for each in records if each.position.epoch >= epoch or each.command_id not in completed_ids]
+    return records
+
+
 def _apply_deferred(
     state: CoordinatorState, recovery: Recovery, records: Iterable[ChangeRecord], report: RestoreReport
 ) -> None:
@@ -145,7 +164,8 @@ def _apply_deferred(
     known_ids = {entry.command_id for entry in state.audit_trail}
     time_ms = max([state.time_ms, *(entry.time_ms for entry in state.audit_trail)])
     for record in records:
-        if record.is_deferred and record.command_id not in known_ids:
+        if record.command_id not in known_ids:
+            known_ids.add(record.command_id or "")
             position, skipped_count = (state.version.epoch, state.change_count + 1), len(report.skipped)
             _apply_record(state, recovery, record, changes.ChangePosition(*position), time_ms, report)
             if len(report.skipped) == skipped_count:
