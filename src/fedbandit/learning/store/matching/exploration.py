@@ -87,8 +87,6 @@ def prepare_leader_tests(
     revenues = refresh.values * refresh.rates * top_lifts
     runners_up = np.sort(revenues, axis=1)[:, -2:][:, :1]
     is_leader = revenues * np.exp(-_LEAD_Z_SCORE / np.sqrt(offer_redeemed)) > runners_up
-    if not is_leader.any():
-        return factors
     ratios = np.maximum(top_lifts[:, None] / lifts, 1.0)
     expected = decision_count * lifts * refresh.rates[:, None]
     log_likelihood_ratios = counts.redeemed * np.log(ratios) - expected * (ratios - 1.0)
