@@ -110,5 +110,5 @@ with a gap of 0.21 to 0.45 s. The core had 518 MiB after one year, 592 after two
 
 1. At 50,000 a second the leader is 70% busy. The limit there is probably the length of a round with 2,400 open requests per replica. The product now allows more, which was not measured.
 2. In such a burst, a snapshot copies 81 MB at once. With an eviction and etcd's own work, the gap still reaches 0.2 to 0.5 s.
-3. Masked uploads, claims of quotas, a restored store's first 32 reservations, and a store with an abandoned grant take the earlier path.
+3. Masked uploads, claims of quotas ([until later](core-with-a-flyer.md)), a restored store's first 32 reservations, and a store with an abandoned grant take the earlier path.
 4. Evictions and totals are still a fifth of the leader. Moving them to the estimator would take the evidence table out of the replicated state.
