@@ -35,7 +35,18 @@ CPU time, in three runs of each commit in mixed order, on a loaded 32-core host.
 A store receives 3.9 kB in an exchange with a new model, 0.7 kB after a recall, 1.9 kB for a round of grants, and 46 kB for a flyer. None of that changed.
 The core sends the worker 4.8 kB of the flyer's, where it sent 15.6 kB. Most of the rest is the first copy for each worker, because only 20,000 stores take part.
 
-BOX
+On an idle 32-core machine, `large_chain --weeks 1 --week-duration 20 --generators 12 --workers 3` alternated three times. The later commit also has the other
+changes to storms and recalls of that day. Its third run had measured every change, and was stopped after 125 s, before it printed its totals. The other five had exact totals.
+
+| s | `e0125305` | `78e8b983` | Target |
+|---|---|---|---|
+| Longest gap between uploads: in a recall | 0.11-0.16 | 0.10-0.18 | 0.2 |
+| In an enrolment; the first one coincides with the flyer's grants | 0.05-0.54 | 0.05-0.11 | 0.2 |
+| In a flyer | 0.23-0.35 | **0.25-0.38** | 0.2 |
+| In the first contacts of all stores, with their snapshots | 0.23-0.59 | **0.20-0.27** | 0.2 |
+| A recall's p99, from its acknowledgement | 0.05-0.10 | 0.02-0.07 | |
+| A flyer's p99; its command | 0.72-0.90; 0.36-0.58 | 0.59-0.67; 0.21-0.24 | |
+| The core's memory before the flyer, MiB | 376-385 | 312-326 | |
 
 ## Changes
 
@@ -85,6 +96,8 @@ A recall no longer waits for a quorum read between its check and its commit.
 
 ## What is left
 
+- **The gap in a flyer did not shrink.** In the samples, each replica spends 90 to 160 ms on the 64 patches, in one to three successive rounds, and an upload waits among the holds
+  until its segment's patch is built. The workers then write 46 kB for each store. Those two shares of the gap were not separated. A separate budget for uploads was not tried.
 - With 256 segments and 10,000 offers, the patches that follow the notices take 1.6 s for a recall and 2.8 s for a flyer, in rounds of 0.1 s. 0.87 s of each is BLAKE2b over
   256 catalogues of 3 MB, which the protocol's tag requires. An upload waits for its segment's patch. Applying such a flyer takes 0.5 s.
 - A snapshot still copies the evidence table, 30 to 37 MB, at once.
