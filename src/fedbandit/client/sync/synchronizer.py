@@ -7,6 +7,7 @@ Invariants:
   If the coordinator keeps resends waiting, the store serves its offers too, under the last accepted version and age.
 - An acknowledgement counts only with a complete view. Until then, the same request fetches the remaining sections.
 - Uploads delay a download that is due by at most `MAX_DOWNLOAD_DELAY_REAL_S`, two requests and a backoff.
+  An acknowledgement's view replaces that download, unless it lacks quotas.
 """
 
 import math
@@ -324,6 +325,8 @@ class Synchronizer:
         self._observe_ledger(reply.view.version, reply.ledger)
         self._uploader.accept_acknowledgement(sealed, reply.acknowledgement)
         self._accept_view(reply.view, view, reply.ledger, now_s, byte_count=0)
+        if reply.view.lacks_quotas:  # Only a download claims them, so it goes before the next upload.
+            self._download_deadline_s = now_s
 
     def _handle_resend_reply(self, request: Request, reply: messages.ResendReply, now_s: float) -> None:
         if (view := self._receive_view(request, reply.view)) is None:
