@@ -27,6 +27,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [The frozen centralized learner](design/centralized-frozen.md)
 - [The research loop](design/research-loop.md)
 - [The launch on real stores](design/launch-on-real-stores.md)
+- [The waits of a launch](design/launch-waits.md)
 - [One model and a per-customer budget](design/learner.md)
 - [Gathering evidence: value of information against a rotating panel](design/evidence-gathering.md)
 - [What each part of the learner gains by itself](design/ablations.md)
