@@ -79,6 +79,15 @@ def test_ended_group_that_the_core_defers_is_queried_again(worker, monkeypatch):
     assert list_notified_ids(worker) == STORE_IDS
 
 
+def test_new_holds_alternate_with_those_that_have_ended():
+    (worker := Worker()).hold_downloads(STORE_IDS[:4])
+    worker.window, worker.core_store_ids = Window(100, 0), []
+    end_timers(worker)
+    worker.hold_downloads(STORE_IDS[4:])
+    open_window(worker)
+    assert worker.core_store_ids == [STORE_IDS[index] for index in (0, 4, 1, 5, 2, 3)]
+
+
 def test_store_that_is_revoked_in_the_queue_gets_no_notice(worker):
     end_timers(worker)
     worker.coordinator.apply_change(SetStoreToken(STORE_IDS[0], None))

@@ -157,7 +157,7 @@ def test_hold_that_is_abandoned_in_the_queue_does_not_reach_the_core(monkeypatch
     monkeypatch.setattr(Stream, "watch_connection", lambda self: setattr(self, "is_disconnected", True))
     (worker := Worker()).hold_downloads(STORE_IDS[:2])
     for now_s in (0, worker_module.WATCH_INTERVAL_S):
-        worker.downloads._watch_queue(now_s)
+        worker.downloads._queue.watch_connections(now_s)
     worker.window = Window(100, 1)
     worker.hold_downloads(STORE_IDS[2:3])
     assert worker.core_store_ids == STORE_IDS[2:3] and worker.downloads.count == 1

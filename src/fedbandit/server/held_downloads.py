@@ -119,6 +119,44 @@ class _Timers:
             heapq.heapify(self._entries)
 
 
+class _Queue:
+    """The holds that wait for the core. New ones, which no notice can reach, alternate with those that have ended.
+
+    Otherwise every store that has received a model would lack a ticket until the last one has.
+    """
+
+    def __init__(self) -> None:
+        self._parts: tuple[OrderedDict[_Download, None], ...] = OrderedDict(), OrderedDict()
+        """By `has_waited`."""
+        self._has_last_waited = False
+        self._next_watch_s = 0.0
+        self._last_downloads: list[_Download | None] = [None, None]
+        """Of each part, at the last check of `watch_connections`."""
+
+    def __bool__(self) -> bool:
+        return any(self._parts)
+
+    def add_download(self, download: _Download) -> None:
+        self._parts[download.has_waited][download] = None
+
+    def remove_download(self, download: _Download) -> None:
+        self._parts[download.has_waited].pop(download, None)
+
+    def pop_download(self) -> _Download:
+        download, _ = (self._parts[not self._has_last_waited] or self._parts[self._has_last_waited]).popitem(last=False)
+        self._has_last_waited = download.has_waited
+        return download
+
+    def watch_connections(self, now_s: float) -> None:
+        """If a download has been queued since the last check, watch the connections of all queued ones."""
+        if now_s >= self._next_watch_s:
+            if any(last in part for last, part in zip(self._last_downloads, self._parts, strict=True)):
+                for download in itertools.chain(*self._parts):
+                    download.stream.watch_connection()
+            self._next_watch_s = now_s + WATCH_INTERVAL_S
+            self._last_downloads = [next(reversed(part), None) for part in self._parts]
+
+
 class HeldDownloads:
     def __init__(self, core: CoreLink, max_count: int) -> None:
         self.count = 0
@@ -129,7 +167,7 @@ class HeldDownloads:
         self._returning_ids: tuple[set[str], set[str]] = set(), set()
         """The stores whose holds have ended in this `RETURN_INTERVAL_S`, and in the previous one."""
         self._next_rotation_s = 0.0
-        self._queue: OrderedDict[_Download, None] = OrderedDict()
+        self._queue = _Queue()
         self._groups: dict[bytes, _Group] = {}
         self._downloads_by_store: dict[str, _Download] = {}
         """Those that have a ticket."""
@@ -143,8 +181,6 @@ class HeldDownloads:
         self._revision: Revision | None = None
         """Of the last report, or of the first ticket. None while no query is open."""
         self._has_downloads = asyncio.Event()
-        self._next_watch_s = 0.0
-        self._last_queued: _Download | None = None
 
     def get_returning_count(self) -> int:
         """Return how many stores have just had a reply, and keep their connections for the next hold."""
@@ -166,7 +202,7 @@ class HeldDownloads:
         if request.hold.heartbeat_s:
             self._heartbeat_timers.add_timer(download.start_s + request.hold.heartbeat_s, download)
         if not self._renew_ticket(download):
-            self._queue[download] = None
+            self._queue.add_download(download)
             self._forward_queued()
         self._has_downloads.set()
 
@@ -189,24 +225,14 @@ class HeldDownloads:
     def _check_timers(self, now_s: float) -> None:
         due = self._end_timers.pop_due_downloads(now_s)
         self._queue_holds([each for each in due if each.group is not None and each.end_s <= now_s])
-        self._watch_queue(now_s)
+        self._queue.watch_connections(now_s)
         if not self.batches.write_count:
             self._end_timers.remove_finished_downloads(self.count)
             self._heartbeat_timers.remove_finished_downloads(self.count)
 
-    def _watch_queue(self, now_s: float) -> None:
-        """If a download has been queued since the last check, watch the connections of all queued ones."""
-        if now_s >= self._next_watch_s:
-            if self._last_queued in self._queue:
-                for download in self._queue:
-                    download.stream.watch_connection()
-            self._next_watch_s = now_s + WATCH_INTERVAL_S
-            self._last_queued = next(reversed(self._queue), None)
-
     def _forward_queued(self) -> None:
         while self._queue and self._forwarded_count < self._core.window.hold_count and self.batches.take_slot():
-            download, _ = self._queue.popitem(last=False)
-            self._cancel_ticket(download)
+            self._cancel_ticket(download := self._queue.pop_download())
             if download.stream.is_disconnected:
                 self._write_reply(download, EXPIRED_RESPONSE)
                 continue
@@ -302,12 +328,13 @@ class HeldDownloads:
     def _queue_holds(self, downloads: Iterable[_Download]) -> None:
         """Let the core answer each download, unless a notice comes first."""
         for download in downloads:
-            download.has_waited, self._queue[download] = True, None
+            download.has_waited = True
+            self._queue.add_download(download)
         self._forward_queued()
 
     def _answer_download(self, download: _Download, response: Response) -> None:
         self._cancel_ticket(download)
-        self._queue.pop(download, None)
+        self._queue.remove_download(download)
         self.batches.add_write(download, response)
 
     def _send_query(self, revision: Revision) -> None:
