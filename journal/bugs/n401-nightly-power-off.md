@@ -18,5 +18,7 @@
   These are the balances alone, without the learner, with closing times within 18 minutes of 22:00. The first version suspended only the private lease, and the fourth row stayed at 629. The script still printed 60 until the margin included two slots, which are 2.4 hours on its accelerated clock. It now prints 70.
 - **Rejected.** A lease that starts only when its print is due passes the script, but does nothing for rare customers. An fsync before each scarce print would put the disk, and a secret, into a checkout's time.
 - **Still open.** The first power-off with capped offers, and one at another time, forfeit the leases: `test_power_off_at_another_time_each_day_costs_no_print`.
+- **Correction.** The script reopens its client about one campaign hour after the kill, so on an idle machine no power-off is recorded. It then prints 60 of 70 before the fix of N1103, and 50, 50 and 60 after it. If the client
+  opens at 05:00, both print 70. A daily power-off of under 4 hours therefore still forfeits the leases: `test_brief_power_off_at_the_same_time_each_day_becomes_a_closing_time`.
 - **Test.** tests/client/test_leases.py.
 - **Cost.** A rebuilt ranking about once an hour with one-week offers. After a gap, the first checkout can lack a lease. Small quotas are not served around the closing times.

@@ -136,6 +136,11 @@ def test_power_off_at_another_time_each_day_costs_no_print():
     assert count_week_prints(7, 2, closing_hours) == count_week_prints(7, 2, closing_hours, is_closed=True)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a downtime under 4 hours is taken for a crash")
+def test_brief_power_off_at_the_same_time_each_day_becomes_a_closing_time():
+    assert list_withheld_days(build_sessions("open", range(7), outage_hours=1)) != []
+
+
 def list_withheld_days(sessions):
     """Return the days on which a small quota has no lease at 12:30. A session is (first hour, last hour, is_closed)."""
     catalogue, saved, days = Catalogue((replace(CAPPED, start_s=0.0, end_s=30 * DAY_S),)), Records(), []
