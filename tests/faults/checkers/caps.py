@@ -14,6 +14,7 @@ from tests.faults.history import History, group_by
 
 _CAPPED_IDS = (CAPPED_OFFER_ID, CAPPED_TERMINAL_OFFER_ID)
 MIN_DELIVERED_SHARE = 0.9
+MAX_DELIVERY_DELAY_S = 120.0
 
 
 def count_prints(history: History) -> int:
@@ -65,9 +66,10 @@ def check_cap_is_delivered(history: History) -> Iterator[str]:
     """After the last fault, the stores print at least 0.9 of an increase of their cap within 120 s."""
     prints = history.get_events(events.CappedOfferPrinted)
     for wait in history.get_events(events.CapAwaited):
-        count = sum(each.count for each in prints if wait.start_s <= each.time_s <= wait.time_s)
+        end_s = min(wait.time_s, wait.start_s + MAX_DELIVERY_DELAY_S)
+        count = sum(each.count for each in prints if wait.start_s <= each.time_s <= end_s)
         if count < MIN_DELIVERED_SHARE * wait.added_count:
-            yield f"{count} prints in {wait.time_s - wait.start_s:.1f} s after an increase of {wait.added_count}"
+            yield f"{count} prints in {end_s - wait.start_s:.1f} s after an increase of {wait.added_count}"
 
 
 def check_offline_terminals_print_no_capped_offer(history: History) -> Iterator[str]:
