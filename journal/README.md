@@ -71,6 +71,7 @@ its symptom, cause, fix and test. Search for a number, such as `K76`, to find it
 - [Where the time goes in a storm and in a recall of 120,000 stores](design/storm-time.md)
 - [A columnar core, and its stalls](design/columnar-core.md)
 - [The core's memory, and a new leader's first seconds](design/core-memory.md)
+- [Where a storm's requests wait](design/storm-latency.md)
 - [Heartbeats for queued requests, and admission by the TLS thread's lag](design/queue-heartbeats.md)
 - [Gateways](design/gateways.md)
 - [Recovering from an overload](design/overload-recovery.md)

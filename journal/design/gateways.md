@@ -184,5 +184,5 @@ A gateway runs the same ingress workers. Each has one *link*, over TLS, to an in
 | Content | The stores' unparsed requests with their tokens' hashes, and queries for reports. A link carries no operator's request and no log command. A model crosses it once |
 | Credential | A token, which the core checks ten times a second. Before the first check a frame has at most 1,000 bytes, and then 16 MiB |
 | Backpressure | Each check grants a window: the core's 4,000 waiting requests divided by its busy links, and 1,000 holds divided by all. The worker also limits it to [what the link carries in a second](overload-recovery.md) |
-| Failover | After a refusal, 0.6 s of silence or 1.5 s without a response or a part of one, a worker sends its open requests to another replica, trying one more every 0.3 s. Its holds stay. It tries its preferred replica again every 10 s |
+| Failover | After a refusal, 0.6 s of silence or 1.5 s without a response or a part of one, a worker sends its open requests to another replica, trying one more every 0.3 s. It leaves [an unreachable machine](storm-latency.md) after 0.3 s. Its holds stay. It tries its preferred replica again every 10 s |
 | Outage | After 4 s without a replica, it answers `unavailable`, also to its holds |
