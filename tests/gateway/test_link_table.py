@@ -10,6 +10,7 @@ from fedbandit.admin.health import ReplicaReport, is_degraded
 from fedbandit.coordinator.serving.gateway_links import GatewayLinkTable
 from fedbandit.coordinator.state.gateways import Gateway
 from fedbandit.protocol.codec import decode_message, load_toml
+from fedbandit.server.core_link import MAX_FORWARDED_HOLD_COUNT
 from fedbandit.server.gateway.config import GatewayConfig
 from fedbandit.server.gateway.messages import Grant, LinkCheck, WorkerLoad
 from fedbandit.server.overload import MAX_CORE_QUEUE_LENGTH
@@ -29,6 +30,22 @@ def test_idle_links_do_not_narrow_the_window_of_busy_ones():
     table, gateways = GatewayLinkTable(Counter()), {"west": Gateway("https://west:1", bytes(32))}
     assert list_windows([1_000] * 20) == [MAX_CORE_QUEUE_LENGTH // 20] * 20
     assert list_windows([1_000] * 2 + [1] * 18)[:2] == [MAX_CORE_QUEUE_LENGTH // 2] * 2
+
+
+def test_link_with_more_holds_may_forward_more_of_them(monkeypatch):
+    def list_windows(held_counts):
+        for _ in range(2):
+            checks = [LinkCheck(bytes([x]), bytes(32), "1", 0, WorkerLoad(n, {})) for x, n in enumerate(held_counts)]
+            grants = [decode_message(table.answer_check(check, gateways).body, Grant) for check in checks]
+        return [grant.window.hold_count for grant in grants]
+
+    monkeypatch.setattr("fedbandit.coordinator.serving.gateway_links.LINK_EXPIRY_S", math.inf)
+    table, gateways = GatewayLinkTable(Counter()), {"west": Gateway("https://west:1", bytes(32))}
+    even_count = MAX_FORWARDED_HOLD_COUNT // 20
+    windows = list_windows([10_000, 0] + [1_300] * 18)
+    assert windows[0] > 3 * even_count and min(windows) == even_count // 2
+    assert sum(windows) <= MAX_FORWARDED_HOLD_COUNT + len(windows)
+    assert list_windows([700] * 20) == list_windows([0] * 20) == [even_count] * 20
 
 
 def test_status_warns_of_a_gateway_that_lacks_a_replica(tmp_path):
