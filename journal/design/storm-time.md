@@ -1,5 +1,7 @@
 # Where the time goes in a storm and in a recall of 120,000 stores
 
+These are 0.4.0's figures with a plain catalogue. [hard-case.md](hard-case.md) has the later ones, with a real flyer.
+
 ## The question for separate machines
 
 One machine of 32 cores cannot answer issue 37's rows on goodput and latency. The load generator takes 0.6 to 1.2 ms an exchange and the servers
