@@ -91,7 +91,7 @@ were in the catalogue, and no other. Acknowledgements stopped for 14.9, 13.5 and
 The totals were exact in every run. With the fix, a pause reached the holds up to 11 s before its command had exited. `/readyz` never gave a wrong answer, but most probes of a
 server that was overloaded timed out after 5 s, because admission control drops them like stores. That is K514's remainder, and is open. `status` exits with 0 meanwhile, and does not mention the overload.
 
-The first guess at the collapse was the generator, whose garbage collector stopped it for up to 15 s. It persisted without that.
+The first guess at the collapse was the generator, which lagged by up to 16 s in the first run. It was worse in a run in which that lag stayed below 1.3 s.
 
 ## One machine, before this release's speed work
 
