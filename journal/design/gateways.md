@@ -44,7 +44,7 @@ quorum read, so it takes a notice only from a query that was sent after it arriv
 
 **Batching and backpressure.** One frame holds an event loop iteration's requests, and the core puts them in its next round. At most 500 holds per
 replica wait for the core; the rest wait in the worker, where no store's timeout is running. Uploads bypass that queue. A store that continues an
-incomplete view uses a hold with a timeout of 0, so that it can be queued too. Notices leave at 250 per 10 ms and worker. Beyond the queue's limit,
+incomplete view uses a hold with a timeout of 0, so that it can be queued too. Notices go first, [paced by the HTTPS thread](recall-time.md). Beyond the queue's limit,
 the kernel drops connection attempts.
 
 **Heartbeats** are single bytes of a chunked response, every 24 s. With their acknowledgements they take 132 bytes instead of 680.
