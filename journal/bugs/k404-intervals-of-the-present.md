@@ -26,6 +26,10 @@
   (two seeds), so it was not adopted, and its regret was not measured. With a delay of a week, no row shows a jump for 7 of a run's 42 days. To cover a fall to 0.4 and a rise to 2 in 90% of the time, an interval must
   then be 5 wide, so the limit of 4 that 0.4.0's tests had cannot hold there. For short delays it may, and an expected failure shows that. With one day's delay, a fall to 0.25 is covered in 77% of the time, and a rise to 3 in 82%, as before.
 - **Changed assertions.** The limits on the last interval's width, in `test_report_delays.py` and `test_late_shares.py`, measure the fit of the delays. They are unchanged, but now apply to the
-  interval at the evidence's time, which is what they got before. The present interval may be 2.75 times that limit.
+  interval at the evidence's time, which is what they got before. The present interval has the same limit, as in 0.4.0,
+  in twelve scenarios: those with short delays measure 1.2 to 2.8 against 4, and the two jumps 6.4 to 8.3 against 10. In the eight `OLD_EVIDENCE_SCENARIOS`, which measure up to 10.9, it may be 2.75 times that limit.
+  Commit 7aab4ed5 also removed the assertion in `tests/coordinator/test_results.py` that a returning offer's interval is under twice as wide as that of an offer that was not measured. The ratio is now 2.07, because the latter
+  narrowed. Equalities for the returning offer's rate and lower limit replace it.
+- **Review** by an independent tester (a model): the minimum width of 5 is a plausible argument, but no proof. The wide intervals remain an open bug.
 - **K407.** The spent customers were counted from the table, so an eviction narrowed the interval. The increments' sequence numbers now show how many are missing.
   `test_intervals_cover_the_rates_after_the_frequent_visitors_are_spent` has such a case.

@@ -162,6 +162,19 @@ def compute_mean_coverage(name, **options):
     return np.mean([late_scenarios.compute_coverage(ages_s, lower, upper) for ages_s, lower, _, upper in runs])
 
 
+OLD_EVIDENCE_SCENARIOS = {
+    "almost-no-redemptions",
+    "closed-days",
+    "delay-of-a-week",
+    "no-window-one-day",
+    "weekly-imports",
+    "weekly-rotation",
+    "weekly-visits",
+    "window-of-the-median-delay",
+}
+"""Their last evidence can be days old, so the present interval may exceed `max_width`."""
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("name", late_scenarios.SCENARIOS)
 def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
@@ -176,7 +189,7 @@ def test_intervals_cover_the_rates_and_the_last_ones_are_close(name):
         evidence_age_s = late_scenarios.run_scenario(name, seed)[1][-1]
         true_rate = RATES[0] * late_scenarios.SCENARIOS[name].get_rate_factor(evidence_age_s)
         assert summary.lower[0, 0] <= true_rate <= summary.upper[0, 0]
-        assert upper[-1, 0] < 2.75 * max_width * lower[-1, 0]
+        assert upper[-1, 0] < (2.75 if name in OLD_EVIDENCE_SCENARIOS else 1) * max_width * lower[-1, 0]
 
 
 @pytest.mark.slow
