@@ -20,3 +20,5 @@
 - **Left.** Once the keyless budgets are spent, the rows of a new offer are the same whatever keyless customers do with it. If all earlier offers were alike, the chain assumes that this one is too, and can be wrong.
   Only keyless evidence can show that: a renewal, or stores that spread their one keyless increment over the campaign, which would slow every launch and was not tried. An expected failure shows it.
   A day that was recorded before the rows showed the spread keeps its rate. In one run of the tester's chain, three such offers of the second week missed the truth.
+  If only the best offer's rate is withheld, the dashboard's leader is the best of the others, and the withheld one competes for "chance best" with its keyed customers' rate (0.04 for a true 0.22 in `draw_flyers`).
+  The recorded tables do not distinguish a withheld rate from a missing one, so that is not fixed.

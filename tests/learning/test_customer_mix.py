@@ -17,10 +17,13 @@ from tests.learning.samples import START_S, describe_chain, draw_evidence
 STORE_COUNT, WEEK_S = 100, 7 * DAY_S
 
 
-def draw_flyers(keyless_shares, keyless_ratio, rng, week_count=5, offer_count=4, offer_factors=(1.0, 1.0)):
+def draw_flyers(
+    keyless_shares, keyless_ratio, rng, week_count=5, offer_count=4, offer_factors=(1.0, 1.0), all_keyed_day=np.inf
+):
     """Every store's rate over all customers is 0.1. A quarter of the stores measure every other day.
 
     `offer_factors` scales the rates of all customers and of those with a key, each by offer of a flyer.
+    From `all_keyed_day` on, every customer has a key.
     """
     chain = describe_chain(STORE_COUNT, 0, START_S + week_count * WEEK_S - DAY_S)
     starts_s = (START_S + np.arange(week_count * offer_count) // offer_count * WEEK_S).tolist()
@@ -29,6 +32,8 @@ def draw_flyers(keyless_shares, keyless_ratio, rng, week_count=5, offer_count=4,
     keyed_rates = 0.1 / (1 + keyless_shares * (keyless_ratio - 1)) * np.ones(STORE_COUNT)
     sequences, tables = np.zeros(STORE_COUNT, int), []
     for day in range(0, 7 * week_count - 1, 2):
+        if day >= all_keyed_day:
+            keyless_shares, keyed_rates = 0.0, np.full(STORE_COUNT, 0.1)
         rates = np.where(sequences == 0, 0.1, keyed_rates)[:, None] * rng.lognormal(
             -0.02, 0.2, (STORE_COUNT, offer_count)
         )
@@ -153,8 +158,11 @@ def test_offers_without_keyless_rows_have_no_rank_if_keyless_customers_preferred
 
 
 def test_intervals_cover_an_offer_that_keyless_customers_prefer():
+    """Reports show the interval only of an offer with `has_evidence`."""
     summary = summarize_table(*draw_flyers(0.75, 0.05, np.random.default_rng(0), offer_factors=WALK_IN_FACTORS))
-    assert summary.lower[0, -1] < 0.22 < summary.upper[0, -1]
+    true_rates, has_rate = 0.1 * WALK_IN_FACTORS[0], summary.has_evidence[0, -4:]
+    is_covered = (summary.lower[0, -4:] < true_rates) & (true_rates < summary.upper[0, -4:])
+    assert (is_covered | ~has_rate).all()
 
 
 @pytest.mark.parametrize(("keyless_share", "offer_sd", "max_width"), [(0.3, 0.15, 2.2), (0.75, 0.3, 4.0)])
@@ -186,3 +194,23 @@ def test_interval_covers_a_first_offer_for_keyless_customers_after_their_budgets
         table["noised_sum"][is_last] *= WALK_IN_FACTORS[1, -1]
         summary = summarize_table(table[~is_last | (table["sequence"] > 1)], chain)
     assert not summary.has_evidence[0, -1] or summary.lower[0, -1] < 0.22 < summary.upper[0, -1]
+
+
+def summarize_after_all_customers_get_keys(keyless_shares, keyless_ratio):
+    rngs = map(np.random.default_rng, range(4))
+    return [summarize_table(*draw_flyers(keyless_shares, keyless_ratio, rng, all_keyed_day=28)) for rng in rngs]
+
+
+@pytest.mark.parametrize(("keyless_shares", "keyless_ratio"), [(0.75, 0.05), (0.5, 0.1), (0.6, 4.0)])
+def test_intervals_cover_the_rates_after_all_customers_get_keys(keyless_shares, keyless_ratio):
+    _, coverage, width = measure_summaries(summarize_after_all_customers_get_keys(keyless_shares, keyless_ratio))
+    assert coverage >= 0.9 and width < 8
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a store without keyless budget does not report its keyless share"
+)
+def test_rates_are_those_of_all_customers_after_all_customers_get_keys():
+    with guard_setup():
+        ratio, _, _ = measure_summaries(summarize_after_all_customers_get_keys(0.75, 0.05))
+    assert ratio == pytest.approx(1, rel=0.2)

@@ -120,7 +120,10 @@ def summarize_rates(
     lower_error, upper_error = np.hypot(lower_error, jump_errors[0]), np.hypot(upper_error, jump_errors[1])
     # No row shows how the spent customers, who are the frequent visitors, differ from the others.
     selection_variance = (constants.SELECTION_POWER * np.log(usable_share) / INTERVAL_SD) ** 2
-    common_mix_variance, own_mix_variance = _compute_mix_variances(rows, weighted, fit)
+    gaps, gap_variances = _average_keyless_gaps(rows, weighted, len(times_s))
+    # The errors of the stores' gaps cancel in the first order.
+    common_mix_variance = gaps**2 * fit.mix.variance + (fit.mix.slopes**2 * gap_variances) ** 2
+    own_mix_variance = gaps**2 * fit.mix.offers.variances
     selection_error = INTERVAL_SD * np.sqrt(selection_variance + common_mix_variance + own_mix_variance)
     lower_error, upper_error = np.hypot(lower_error, selection_error), np.hypot(upper_error, selection_error)
     is_unreported = _find_unreported_offers(rows, weighted, fit, np.exp(np.minimum(shift, 0.0)))
@@ -128,12 +131,13 @@ def summarize_rates(
     is_extrapolated = sum_by_index(rows.offers, rows.trust * (fit.row_shares - 0.5), len(times_s)) < 0
     is_unreported |= is_extrapolated & ((rate > 0.5) & (lower_error > 1)).all(axis=0)
     is_unreported |= own_mix_variance > _MAX_MIX_VARIANCE
+    key_errors = _bound_key_adoption(rows, fit, fit.mix.slopes * gaps, now_s)
     return summary._replace(
         log_sd=np.sqrt(variance + own_mix_variance),
         evidence_time_s=np.where(is_unreported, -np.inf, times_s),
         has_evidence=summary.has_evidence & ~is_unreported,
-        lower=rate * ((lower > 0) & (lower_error < _MAX_LOWER_ERROR)) * np.exp(-lower_error),
-        upper=np.minimum(rate * np.exp(upper_error), 1.0),
+        lower=rate * ((lower > 0) & (lower_error < _MAX_LOWER_ERROR)) * np.exp(-lower_error - key_errors[0]),
+        upper=np.minimum(rate * np.exp(upper_error + key_errors[1]), 1.0),
         delay_log_sd=delays.class_errors.max(axis=0) / INTERVAL_SD,
     )
 
@@ -144,14 +148,30 @@ def _bound_ratio(observed: FloatArray, expected: FloatArray) -> tuple[FloatArray
     return np.maximum(observed - error, 0.0) / expected, (np.maximum(observed, 0.0) + error) / expected
 
 
-def _compute_mix_variances(rows: Rows, weighted: WeightedRows, fit: Fit) -> tuple[FloatArray, FloatArray]:
-    """Return, by offer, the common and the own error variance of the step from its rows' customers to all customers."""
-    information, mix = weighted.weight * weighted.expected, fit.mix
+def _average_keyless_gaps(rows: Rows, weighted: WeightedRows, offer_count: int) -> tuple[FloatArray, FloatArray]:
+    """Return, by offer, its rows' mean keyless gap and the mean variance of those gaps."""
+    information = weighted.weight * weighted.expected
     columns = rows.keyless_gaps, rows.keyless_gap_variances, 1.0
-    gaps, gap_variances, totals = (sum_by_index(rows.offers, information * each, len(mix.slopes)) for each in columns)
-    gaps, gap_variances = gaps / (totals + 1e-12), gap_variances / (totals + 1e-12)
-    # The errors of the stores' gaps cancel in the first order.
-    return gaps**2 * mix.variance + (mix.slopes**2 * gap_variances) ** 2, gaps**2 * mix.offers.variances
+    gaps, gap_variances, totals = (sum_by_index(rows.offers, information * each, offer_count) for each in columns)
+    return gaps / (totals + 1e-12), gap_variances / (totals + 1e-12)
+
+
+def _bound_key_adoption(rows: Rows, fit: Fit, log_mix_factors: FloatArray, now_s: float) -> FloatArray:
+    """Return, by offer, how far keys for formerly keyless customers lower and raise the log limits.
+
+    A store without keyless budget does not report its keyless share. If that share falls, its rows are still divided by
+    exp(`log_mix_factors`), which looks like a change of all rates by up to that factor. So the limits also cover the
+    rates without the common change since the rows with keyless customers, as far as that factor can explain it.
+    """
+    offer_count, paths = len(log_mix_factors), fit.paths
+    log_ratios = paths.level[:, None] + paths.offer - fit.offers.prior.log_rate
+    weights = rows.trust * (rows.keyless_shares > 0)
+    present_weights = sum_by_index(rows.offers, rows.trust, offer_count) * (fit.offers.end_s > now_s)
+    if not (weights.any() and present_weights.any()):
+        return np.zeros((2, offer_count))
+    reference = np.average(log_ratios[fit.find_row_bins(rows), rows.offers], weights=weights)
+    log_fall = reference - np.average(log_ratios[-1], weights=present_weights)
+    return np.maximum([np.minimum(-log_fall, -log_mix_factors), np.minimum(log_fall, log_mix_factors)], 0.0)
 
 
 def _bound_recent_jumps(
