@@ -93,6 +93,30 @@ server that was overloaded timed out after 5 s, because admission control drops 
 
 The first guess at the collapse was the generator, which lagged by up to 16 s in the first run. It was worse in a run in which that lag stayed below 1.3 s.
 
+## One machine, after this release's speed work
+
+32 EPYC cores: 15 for three replicas and three gateways, and 17 for the generators. ca9d3096 and 7834e104 alternated three times, with exact totals. The runs' CPUs waited for the host
+for 22, 3 and 14 s, and for 23, 43 and 1 s, and the latencies follow that more than the version. **No storm differs from 0.4.0 beyond the range of its runs.** A recall does.
+
+| p99, s | ca9d3096 | 7834e104 | Half, 90% and all had finished, 7834e104 |
+|---|---|---|---|
+| The storm alone | 4.37, 2.36, 2.61 | 3.21, 3.67, 2.50 | 1.8-2.5, 2.6-3.7, 3.6-5.0 |
+| During a recall | 5.39, 3.91, 4.34 | 4.05, 5.37, 3.60 | 2.6-3.0, 3.7-5.0, 5.7-7.0 |
+| During an import | 9.67, 7.48, 10.4 | 7.63, 9.63, 6.40 | 4.5-6.2, 6.3-8.4, 7.9-18.2 |
+| While the leader is stopped | 2.51, 1.95, 2.76 | 2.64, 2.41, 2.13 | 1.8-2.2, 2.5-2.8, 3.0-6.0 |
+| That recall's delivery | 1.73, 4.71, 1.88 | **1.36, 1.41, 1.34** | 0.6, 1.0-1.1, 1.4-1.5 |
+| That flyer's delivery | 14.1, 11.2, 16.9 | 13.7, 17.1, 11.3 | 7.9-13.2, 10.2-16.2, 11.4-18.3 |
+
+| 7834e104, until 90% | Servers idle | Cores of the gateways, replicas' workers and cores | The busiest core's thread | Disk busy | Generators idle | The generator's lag, p99, s | TCP, p99, s |
+|---|---|---|---|---|---|---|---|
+| The storm alone | 4-6% | 9.4, 2.2, 1.4 | 53-59% | 9% | 3-9% | 0.3-0.6 | 2.3-3.1 |
+| During a recall | 5-6% | 10.0, 1.4, 1.5 | 70-75% | 7% | 2-5% | 0.8-1.1 | 3.1-4.7 |
+| During an import | 5-6% | 9.4, 2.2, 1.6 | 60-64% | 6% | 4-5% | 0.3-0.9 | 4.6-6.3 |
+| While the leader is stopped | 11-15% | 9.6, 1.6, 1.0 | 46-53% | 5% | 10% | 0.2 | 1.4-2.3 |
+
+The limit is 1.2 s of the servers' CPU time (below). **What stands in the way is CPU time,** two thirds of it the gateways', and the generators are saturated too. The last stores' connection attempts had been dropped.
+The holds had 0, 29,000 and 116,000 timeouts, and with 0.4.0 177, 50,000 and 104,000, rising with the wait for the host. Their cause was not isolated.
+
 ## One machine, before this release's speed work
 
 32 EPYC cores: 15 for three replicas and three gateways, and 17 for the generators. ca9d3096 and e0125305 alternated three times. In the first pair, the host
