@@ -73,7 +73,7 @@ We chose 45%, which keeps that size, knowing the measure's threshold.
 | The checkout wakes the background thread | It would put a checkout's exact time into a request's. Not built |
 | Publish every early model | Simulated, downloads every 5 s against every 9.4 s: 3.85 against 3.73 after 30 s, four seeds each. No gain, and each model takes the one machine 4 s |
 | Connect before the seal | 0.3 s: an upload closes the held connection, and the next takes two round trips. It needs a new call in every transport, and a store that holds nothing meanwhile. Not built |
-| A cheaper view | Refresh 4.2 ms, commit 0.9, decoding 0.8, prior 0.5. With warm caches the refresh takes 1.7 ms and the decoding 0.2. No step of the refresh has over a fifth of it. Not changed |
+| A cheaper view | Refresh 4.2 ms, commit 0.9, decoding 0.8, prior 0.5. With warm caches the refresh takes 1.7 ms and the decoding 0.2. Its largest step has a quarter of it. Not changed |
 
 Wrong guesses: that the estimator's start, its schedule or the pacing of the holds cost seconds. Together they take 0.5 s. And the views before 8 s were not lost time: the estimator trusts a panel only from 5% of its members on, and those arrive at 4.5 s.
 
@@ -82,7 +82,7 @@ Wrong guesses: that the estimator's start, its schedule or the pacing of the hol
 - **8.5 s, missed by 0.2 to 0.8 s.** The median reply leaves the replica at 7.4 s. The remaining 1.3 to 1.8 s are the simulated stores' shared cores. The new connection is another 0.3 s.
 - **Regret of 1.6, which is 9.3.** The simulator has no step, connection or shared core, and has 9.43, 9.48, 9.71 and 10.46 on this workload, or 1.68 times `centralized`. 0.4.0's has the same figures.
   So removing every wait would not reach the target. The 1.44 that was given as the limit did not reproduce.
-- **The first model slows the other uploads.** There were 1,050 at 6.9 s and 1,320 at 10 s, where the simulated arrivals have over 2,000. They catch up by 15 s. Open plans take the waits of a newer view, and 1,200 stores on free cores show the same pause,
+- **The first model slows the other uploads.** There were 1,050 at 6.9 s and 1,320 at 10 s, where the simulated arrivals have over 2,000. They catch up by 15 s. Open plans take the waits of a newer view, and 1,200 stores show the same pause,
   so we suspect that and did not trace it. It belongs to the learner.
 
 ## The estimator in a storm
