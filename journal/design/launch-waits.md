@@ -77,11 +77,25 @@ We chose 45%, which keeps that size, knowing the measure's threshold.
 
 Wrong guesses: that the estimator's start, its schedule or the pacing of the holds cost seconds. Together they take 0.5 s. And the views before 8 s were not lost time: the estimator trusts a panel only from 5% of its members on, and those arrive at 4.5 s.
 
+## The whole run, at `d51b8fef`
+
+One run of 900 s on another machine with 32 AMD EPYC cores, which was slower: in the first 30 s a store took 2.36 ms of CPU time a second against 1.93 to 2.14, and waited 708 ms for a core against 325 to 485.
+It also had later changes of the servers, and the old code was not run there, so the machine is the likely cause and not a proven one.
+
+The audit passed, with 27,002,304 decisions and 8,020 increments in 52.4 GiB. **Regret was 11.0, or 1.89 times `centralized`.** Earlier runs had 11.3, 11.6 and 13.5.
+The first model's run started at 6.91 s with 1,043 increments, and its median reply left at 7.72 s. **Half of the stores used it after 10.4 s,** 90% after 12.7 s and 99% after 16.1 s.
+
+| Until, s | 10 | 30 | 120 | 300 | 900 |
+|---|---|---|---|---|---|
+| Regret | 3.18 | 4.66 | 5.77 | 7.53 | 11.02 |
+| Simulated, mean of four seeds | 2.78 | 3.85 | 4.98 | 6.47 | 9.77 |
+| `centralized` | 0.29 | 0.54 | 1.48 | 2.90 | 5.82 |
+
 ## What stands in the way
 
-- **8.5 s, missed by 0.2 to 0.8 s.** The median reply leaves the replica at 7.4 s. The remaining 1.3 to 1.8 s are the simulated stores' shared cores. The new connection is another 0.3 s.
+- **8.5 s, missed by 0.2 to 0.8 s, and by 1.9 s in the whole run.** The median reply leaves the replica at 7.4 s. The remaining 1.3 to 1.8 s, and 2.6 s in the whole run, are the simulated stores' shared cores. The new connection is another 0.3 s.
 - **Regret of 1.6, which is 9.3.** The simulator has no step, connection or shared core, and has 9.43, 9.48, 9.71 and 10.46 on this workload, or 1.68 times `centralized`. 0.4.0's has the same figures.
-  So removing every wait would not reach the target. The 1.44 that was given as the limit did not reproduce.
+  So removing every wait would not reach the target. The 1.44 of docs/regret.md is for other seeds of the workload.
 - **The first model slows the other uploads.** There were 1,050 at 6.9 s and 1,320 at 10 s, where the simulated arrivals have over 2,000. They catch up by 15 s. Open plans take the waits of a newer view, and 1,200 stores show the same pause,
   so we suspect that and did not trace it. It belongs to the learner.
 
