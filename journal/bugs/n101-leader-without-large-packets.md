@@ -9,3 +9,5 @@
 - **What failed.** With the usual five failures, the gap was 18 to 19 s, just before the followers' restart at 20 s. It is now 13 s.
 - **Test.** `tests/replication/test_packet_size.py`, which timed out before.
 - **Cost.** None while the log progresses. A leader of 0.4.0 does not return the padding, so only the path towards it is tested.
+- **Open.** At a load average above 100, the replaced leader started an election 4 s after its successor's, and large appends then failed until the run ended. Probably it led again, and small quorum reads hid the stall.
+  To try: pad the `GetReport` of `_start_campaign` while nothing progresses. That passed 6 runs, but so did the code without it, so it was not adopted. No test shows the defect reliably.

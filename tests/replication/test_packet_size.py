@@ -1,11 +1,14 @@
 """A leader whose path loses large packets still sends heartbeats and answers small probes."""
 
 import asyncio
+import glob
+import os
+import re
 import shutil
+import subprocess
 from contextlib import ExitStack, closing, suppress
-from functools import partial
+from functools import cache, partial
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -28,20 +31,32 @@ class LossyCluster(Cluster):
         peer_port, control_port = self.listen_ports[name]
         return replace(super().get_configuration(name), listen_peer_port=peer_port, listen_control_port=control_port)
 
-    def is_lossy(self, target_name, source_port):
-        if self.lossy_name in (None, target_name):
-            return self.lossy_name is not None
-        with suppress(psutil.NoSuchProcess):
-            processes = [self.processes[self.lossy_name], *self.get_etcd_processes(self.lossy_name)]
-            return any(each.laddr.port == source_port for process in processes for each in process.net_connections())
+    def is_lossy(self, lossy_name, target_name, source_port):
+        """`ss` filters in the kernel. psutil would parse the machine's whole socket table, which can take seconds."""
+        if lossy_name == target_name:
+            return True
+        command = ["ss", "-Htne", "src", f":{source_port}", "dst", self.host]
+        links = {f"socket:[{inode}]" for inode in re.findall(r"ino:(\d+)", subprocess.check_output(command, text=True))}
+        for process in [self.processes[lossy_name], *self.get_etcd_processes(lossy_name)]:
+            for path in glob.glob(f"/proc/{process.pid}/fd/*"):
+                with suppress(OSError):
+                    if os.readlink(path) in links:
+                        return True
         return False
 
     async def relay_connection(self, name, port, reader, writer):
+        @cache
+        def start_lookup(lossy_name):
+            """Once per connection and in a thread, because the other connections' heartbeats share this loop."""
+            source_port = writer.get_extra_info("peername")[1]
+            return asyncio.create_task(asyncio.to_thread(self.is_lossy, lossy_name, name, source_port))
+
         async def forward_packets(source, destination):
             with closing(destination):
-                is_stalled, source_port = False, writer.get_extra_info("peername")[1]
+                is_stalled = False
                 while data := await source.read(65_536):
-                    is_stalled = is_stalled or (len(data) > MAX_PACKET_BYTES and self.is_lossy(name, source_port))
+                    if not is_stalled and len(data) > MAX_PACKET_BYTES and self.lossy_name is not None:
+                        is_stalled = await start_lookup(self.lossy_name)
                     if not is_stalled:
                         destination.write(data)
 
@@ -68,6 +83,7 @@ def append_without_large_packets_of_leader(cluster):
 
 
 @pytest.mark.slow
+@pytest.mark.skipif(not shutil.which("ss"), reason="needs ss")
 def test_healthy_majority_replaces_a_leader_whose_large_packets_are_lost(tmp_path):
     async def run_scenario(cluster):
         with ExitStack() as stack:
