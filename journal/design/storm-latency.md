@@ -109,3 +109,14 @@ The old rule of 0.6 s moved 9 links in that overload when a fault run and tests 
 | A p99 of 0.66 s on separate machines | The followers' commit of 64 ms, which one machine does not show. It was not explained. Candidates are a follower's own disk, for which its etcd waits before it applies, and records above 200 kB, which are not shared |
 | 1.3 s with a power loss there | One run showed no gain. On one machine the median store then takes 0.62 to 0.68 s, against 0.25 s without a fault: two replicas must work off the election's backlog while the storm goes on |
 | A gateway that lacks CPU time | granian prefers handshakes to admitted requests, and each request passes that thread three times ([queue-heartbeats.md](queue-heartbeats.md)). At the lag of 30 to 100 ms that admission control permits, three requests take 0.3 to 0.9 s more. Only more gateways or another HTTPS server remove that |
+
+## Against 0.4.0, on the final code
+
+`benchmarks.storm --stores 40000 --enrolled 120000 --offers 600 --cores 5`, with the same generator, alternately on one idle machine. The first run had the most withheld CPU time.
+
+| | ca9d3096 | 08d57597 |
+|---|---|---|
+| Exchanges per core-second | 986, 1,351, 1,371 | 1,403, 1,459, 1,387 |
+| p99, s | 2.92, 1.69, 1.63 | 1.68, 1.63, 1.63 |
+
+So the 1,055 to 1,187 above came from a slower host, and are no regression. The empty handler did not run here; against its 2,142 to 2,278, the share would be about 63%.

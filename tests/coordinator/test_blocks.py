@@ -370,6 +370,7 @@ def test_random_histories_reach_every_kind_of_record_and_reply():
     kinds = ReserveBlock, MergeBlock, (Reserve, 200), (Merge, 200), (type(None), 200), (type(None), 103)
     kinds += ClaimGeneration, (ClaimQuotas, 200), "grant", "profile"
     assert min(counts[kind] for kind in kinds) > 20, counts
+    assert min(counts[kind] for kind in kinds[:6]) > 40, counts
     assert any(replicas.state.eviction_count for replicas in histories)
 
 

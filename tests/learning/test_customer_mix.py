@@ -163,6 +163,7 @@ def test_intervals_cover_an_offer_that_keyless_customers_prefer():
     true_rates, has_rate = 0.1 * WALK_IN_FACTORS[0], summary.has_evidence[0, -4:]
     is_covered = (summary.lower[0, -4:] < true_rates) & (true_rates < summary.upper[0, -4:])
     assert (is_covered | ~has_rate).all()
+    assert summary.lower[0, -1] < 0.22 < summary.upper[0, -1]
 
 
 @pytest.mark.parametrize(("keyless_share", "offer_sd", "max_width"), [(0.3, 0.15, 2.2), (0.75, 0.3, 4.0)])

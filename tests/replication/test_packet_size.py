@@ -25,6 +25,7 @@ class LossyCluster(Cluster):
 
     def __init__(self, directory):
         super().__init__(directory, 5)
+        self.stalled_targets = set()
         self.listen_ports = {name: (self.find_port(), self.find_port()) for name in self.members}
 
     def get_configuration(self, name):
@@ -57,7 +58,9 @@ class LossyCluster(Cluster):
                 while data := await source.read(65_536):
                     if not is_stalled and len(data) > MAX_PACKET_BYTES and self.lossy_name is not None:
                         is_stalled = await start_lookup(self.lossy_name)
-                    if not is_stalled:
+                    if is_stalled:
+                        self.stalled_targets.add(name)
+                    else:
                         destination.write(data)
 
         with closing(writer), suppress(OSError, asyncio.CancelledError):
@@ -78,6 +81,7 @@ def append_without_large_packets_of_leader(cluster):
         cluster.call(leader, "append_padding", 1, 100 * MAX_PACKET_BYTES)
     cluster.append_padding(followers[0], 1, 100 * MAX_PACKET_BYTES)
     cluster.append(followers[0])
+    assert cluster.stalled_targets - {leader}, "no connection from the leader was stalled"
     cluster.lossy_name = None
     cluster.assert_acknowledged_records()
 
